@@ -12,8 +12,8 @@ acknowledged outputs were lost with that site.
 - The launcher opens the client port only when a majority has the member's hash of the key history. If a majority has
   another, the member is replaced.
 - A monitor process repeats the comparison, and kills a member that has diverged.
-- Until it does, clients verify the leader and head records with each read and each refused transaction, and ask
-  another member if one is damaged.
+- Until it does, and in an external cluster, clients verify the checksums of the leader and head records. A revision number has
+  none, so a second member must also have the same leader record for each read and heartbeat, and the same list of pages.
 
 My first draft called `/v3/maintenance/hashkv`, for which etcd 3.4.16 answers 404. The peer port has `/members/hashkv`.
 etcd's periodic check was not tried, because its alarm stops the whole cluster.
@@ -23,7 +23,5 @@ member beside slow peers. It now compares at the peers' revision. A shell loop r
 
 **Test.** `tests/cluster/test_damaged_etcd.py`, for a stopped and a running member. The reproduction holds.
 
-**Cost.** Two more processes for each member. While two members differ and the third is absent, one that starts waits.
-
-**Not covered.** Damage to a record's revision number on a running member shows only at the next comparison. An external
-cluster gets only the clients' check.
+**Cost.** Two more processes for each member, a concurrent read for each lookup, and a round trip for each heartbeat. While two
+members differ and the third is absent, there is no quorum.

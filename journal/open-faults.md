@@ -8,9 +8,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | K1 | Two mounts create one file under a lock, and the last replacement wins. If another mount saves between a lock holder's open and its close, the close fails with `EIO`, which a shell outside a job ignores. | `test_updates_under_a_lock_on_two_mounts_are_kept_or_fail` |
-| K5 | The brokers restart while etcd's data is lost. A queued job has no environment, and fails at its launch. | `test_waiting_job_survives_the_loss_of_etcd_and_a_restart_of_the_brokers` |
-| K2 | A virtual machine is reverted with its memory, or a block device under a mounted file system. Its etcd member votes, and can lose commits. | |
-| outside 3 | A record's revision number is damaged on a running etcd member, and is believed until the next comparison. An external cluster's members are never compared. | |
+| K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | |
 
 ## Wrong answers
 
@@ -26,7 +24,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K15 | A worker of `reserve()` reaches no agent until after the release. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_an_isolated_worker_has_failed` |
 | K10 | With `--output`, a data file that is named by its absolute path is edited after the submission. Tasks read the edit. | `test_data_file_with_an_absolute_path_is_read_as_submitted` |
 | K12 | An HTTP client's FIN is in transit at the commit. The change takes effect after the client has gone. | |
-| control 15 | A delta is held in the network across an etcd election, and the only lookups come from an agent that has just connected, or follow a held heartbeat. It can commit up to 20 s after the election. | |
 | physicist 12 | A background process has the working directory `/` and no file of its job open. It is killed as a daemon, and the job completes. | |
 | physicist 15 | A program ignores a refused `O_RDWR` open of an existing file. The job completes. | |
 

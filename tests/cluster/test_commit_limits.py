@@ -7,10 +7,10 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from costage.model.errors import NotLeaderError, UnavailableError
+from costage.model.errors import CostageError, NotLeaderError
 from costage.model.records import Dataset
 from costage.store import log, log_writer
-from costage.store.etcd import MAX_REQUEST_SIZE, connect_etcd
+from costage.store.etcd import MAX_REQUEST_SIZE, LeaseNotFoundError, StatusReply, connect_etcd
 from costage.store.follower import StateFollower
 from costage.store.peers import connect_peers
 from costage.store.segment_store import SegmentStore
@@ -35,41 +35,53 @@ async def deliver_transaction_late(config):
 
         etcd.transact = hold_transaction
         with pytest.raises(NotLeaderError, match="expired"):
-            await writer.commit_changes([Dataset("late", "demo", ())], time.time(), deadline=time.monotonic() + 3)
+            await writer.commit_changes([Dataset("late", "demo", ())], time.time(), deadline=time.monotonic() + 7)
         del etcd.transact
         lease = {"ID": next(each["request_put"]["lease"] for each in held_transactions[0][1][-2:])}
         while (await etcd.call("lease/timetolive", lease, dict)).get("TTL") != "-1" or lease in (
             await etcd.call("lease/leases", {}, dict)
         ).get("leases", ()):
             await asyncio.sleep(0.2)
-        with pytest.raises(UnavailableError, match="lease not found"):
+        with pytest.raises(LeaseNotFoundError):
             await etcd.transact(*held_transactions[0], timeout=2)
         assert (await log.read_log_status(etcd, 30)).head == writer.head
 
 
+async def force_etcd_election(config, etcd):
+    statuses = {
+        member.address: await etcd.call_endpoint(member.address, "maintenance/status", {}, StatusReply)
+        for member in config.etcd
+    }
+    *followers, leader = sorted(statuses, key=lambda key: statuses[key].leader == statuses[key].header.member_id)
+    request = {"targetID": statuses[followers[0]].header.member_id}
+    await etcd.call_endpoint(leader, "maintenance/transfer-leadership", request, dict, 30)
+
+
 async def deliver_transaction_after_lookup(config, directory):
-    """The commit lease is still valid, as it is after an etcd election."""
-    async with connect_etcd(config, "east") as etcd:
+    """The election restarts the commit lease, and the heartbeats continue. The leader commits with a new lease."""
+    process = replace(config.brokers[0], data_directory=str(directory))
+    async with connect_etcd(config, "east") as etcd, StateFollower(config, process) as follower:
         (writer, _), transact, transactions = await claim_leadership(config, etcd), etcd.transact, asyncio.Queue()
-        outdated_status = await log.read_log_status(etcd, 30)
-        await writer.renew_lease(1)
-        await log.read_head(etcd, 30, outdated_status)
-        await writer.commit_changes([], time.time())
 
         async def hold_transaction(*arguments):
+            etcd.transact = transact
             transactions.put_nowait(arguments)
-            await asyncio.Future()
+            await transactions.join()
+            return await transact(*arguments)
 
-        etcd.transact = hold_transaction
-        commit = asyncio.create_task(writer.commit_changes([Dataset("late", "demo", ())], time.time()))
-        arguments = await transactions.get()
-        commit.cancel()
-        etcd.transact = transact
-        process = replace(config.brokers[0], data_directory=str(directory))
-        async with StateFollower(config, process) as follower:
-            follower.leader_seen_at -= 30
+        for name in ("first-lookup", "later-lookup"):
+            changes, head = [Dataset(name, "demo", ())], writer.head
+            etcd.transact = hold_transaction
+            commit = asyncio.create_task(writer.commit_changes(changes, time.time(), deadline=time.monotonic() + 60))
+            arguments = await transactions.get()
+            await force_etcd_election(config, etcd)
+            await writer.renew_lease(1)
             await follower.synchronize(30, with_outputs=False)
-        assert not (await transact(*arguments, timeout=30)).succeeded
+            with pytest.raises(CostageError, match="lease not found"):
+                await transact(*arguments)
+            transactions.task_done()
+            await commit
+            assert writer.head.sequence == head.sequence + 1
 
 
 async def checkpoint_large_page(config, directory):

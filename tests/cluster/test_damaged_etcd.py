@@ -8,9 +8,10 @@ from pathlib import Path
 import psutil
 import pytest
 
+from costage.store.codec import encode_value
 from costage.store.etcd import connect_etcd
 from costage.testbed import Server, Site, Tape, Topology, wait_until
-from tests.output_load import check_outputs, save_outputs, wait_for_etcd_member
+from tests.output_load import check_outputs, find_leader_site, get_log_status, save_outputs, wait_for_etcd_member
 
 SITES = ("archive", "east", "west")
 
@@ -52,6 +53,34 @@ def test_member_with_a_flipped_bit_is_replaced(testbed, is_running):
     testbed.run_function("east", save_outputs, paths[1:])
     testbed.run_function("west", check_outputs, paths[1:])
     assert not [site for site in SITES[:2] if any(directory.with_name(f"etcd-{site}").glob("replaced-*"))]
+
+
+def test_member_with_a_damaged_revision_is_not_believed_without_its_monitor(testbed):
+    """As in an external cluster. The member refuses the next leader's claim, and then all of its deltas."""
+    leader_site = find_leader_site(testbed)
+    healthy_site, damaged_site = (site for site in SITES if site != leader_site)
+    process, paths = testbed.get_process(f"etcd-{damaged_site}"), ["/outputs/demo/revision/1"]
+    leader = encode_value(get_log_status(testbed, healthy_site).leader)
+    pattern = re.compile(rb"\x18(.).?\x20.\x2a." + re.escape(leader), re.DOTALL)
+    backend_path = Path(process.data_directory, "member/snap/db")
+    wait_until(lambda: pattern.search(backend_path.read_bytes()))
+    (monitor := wait_until(lambda: find_monitor(process.pid))).suspend()
+    try:
+        with backend_path.open("r+b") as file:
+            for match in pattern.finditer(file.read()):
+                os.pwrite(file.fileno(), bytes([match[1][0] ^ 1]), match.start(1))
+        testbed.faults.kill_process(f"broker-{leader_site}")
+        testbed.run_function(healthy_site, save_outputs, paths)
+        testbed.run_function(damaged_site, check_outputs, paths)
+        statuses = [get_log_status(testbed, site) for site in (healthy_site, damaged_site)]
+        assert not statuses[1].head.precedes(statuses[0].head)
+        assert statuses[0].leader == statuses[1].leader or statuses[0].leader.epoch < statuses[1].leader.epoch
+    finally:
+        monitor.resume()
+    wait_until(lambda: not psutil.pid_exists(process.pid), timeout=150)
+    for name in (process.name, f"broker-{leader_site}"):
+        testbed.faults.restart_process(name)
+    wait_for_etcd_member(testbed, damaged_site)
 
 
 def test_member_that_restarts_under_a_quota_alarm_serves(testbed):

@@ -4,14 +4,12 @@ import asyncio
 import contextlib
 import re
 import shlex
-import time
 import zipfile
 import zlib
 from pathlib import Path
 
 import pytest
 
-from costage.broker import environment_cache
 from costage.model.identity import DEFAULT_SCOPES
 from costage.model.jobs import Job, JobSpec, JobState, JobStatus
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
@@ -105,19 +103,26 @@ def test_environment_survives_a_restore_for_a_retry_and_is_deleted_at_completion
         wait_until(lambda: count_stored_environments(testbed) == 0)
 
 
-def test_environment_of_a_waiting_job_survives_the_loss_of_all_etcd_disks(testbed, run_costage, tmp_path):
+def test_environment_of_a_waiting_job_survives_the_loss_of_all_etcd_and_broker_disks(testbed, run_costage, tmp_path):
     run_costage("submit /data/input --name blocker -- sh -c 'until test -e released; do sleep 0.2; done'")
     run_costage("submit /data/input --name waiting --after blocker -- printenv CUT", CUT="7")
-    time.sleep(4 * environment_cache._REFRESH_INTERVAL)
-    names = [process.name for process in testbed.list_processes("etcd")]
-    for action in (testbed.faults.kill_process, testbed.faults.erase_disk, testbed.faults.restart_process):
-        for name in names:
-            action(name)
+    member_names, broker_names = ([each.name for each in testbed.list_processes(role)] for role in ("etcd", "broker"))
+    for name in (*broker_names, *member_names):
+        testbed.faults.kill_process(name)
+    agent_names = [process.name for process in testbed.list_processes("agent")]
+    for name in agent_names:
+        testbed.faults.kill_process(name)
+    for name in (*broker_names, *member_names):
+        testbed.faults.erase_disk(name)
+    for name in (*agent_names, *member_names, *broker_names):
+        testbed.faults.restart_process(name)
     testbed.wait_until_ready()
     (tmp_path / "released").touch()
     run_costage("wait waiting")
     assert run_costage("logs waiting").stdout == "7\n"
     wait_until(lambda: count_stored_environments(testbed) == 0)
+    directories = [Path(testbed.get_process(name).data_directory) for name in (*agent_names, *broker_names)]
+    wait_until(lambda: not any(any((directory / "store/environments").iterdir()) for directory in directories))
 
 
 def convert_to_format_1(path, command):

@@ -14,7 +14,7 @@ from costage.protocol.token_discovery import discover_token
 from costage.protocol.user_api import ListDirectory, StatPath
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
-from tests.output_load import check_outputs, save_outputs, wait_for_etcd_member
+from tests.output_load import check_outputs, get_log_status, save_outputs, wait_for_etcd_member
 
 SITES = ("archive", "east", "west")
 FILE_SIZE = 1000
@@ -162,6 +162,29 @@ def test_member_stops_when_its_disk_is_rolled_back_while_it_runs(testbed):
     wait_for_etcd_member(testbed, "east")
     assert len(list(directory.glob("replaced-*"))) > replaced_count
     testbed.run_function("east", check_outputs, paths)
+
+
+def test_member_that_is_reverted_with_its_memory_hides_and_loses_no_output(testbed):
+    """Such a member runs no launcher. It forms a quorum with a member that is behind."""
+    faults, paths = testbed.faults, [f"/outputs/demo/reverted/{number}" for number in range(3)]
+    command = psutil.Process(testbed.get_process("etcd-west").pid).cmdline()
+    faults.snapshot_disk("etcd-west")
+    faults.partition_network("east")
+    testbed.run_function("west", save_outputs, paths, timeout=90)
+    for name in ("etcd-archive", "agent-archive", *(f"broker-{site}" for site in SITES)):
+        faults.kill_process(name)
+    faults.roll_back_disk("etcd-west")
+    member = testbed.start_command("west", command)
+    try:
+        faults.heal_network()
+        get_log_status(testbed, "east")
+        assert testbed.run_function("east", call_east_agent, testbed.config, StatPath(paths[0])) is None
+        faults.restart_process("broker-east")
+        faults.restart_process("agent-archive")
+        testbed.run_function("east", check_outputs, paths)
+    finally:
+        member.kill()
+        member.wait()
 
 
 def test_operator_confirms_a_disk_when_a_member_never_returns(testbed):

@@ -81,21 +81,6 @@ def test_removal_with_expired_markers_survives_the_loss_of_all_control_state(tes
     check_promise(path not in listing, f"the removed output is listed: {listing}")
 
 
-@mark_known_bug("K5")
-def test_waiting_job_survives_the_loss_of_etcd_and_a_restart_of_the_brokers(testbed, tmp_path):
-    faults = testbed.faults
-    blocker_id = submit_script(testbed, "until test -e resumed; do sleep 0.1; done", tmp_path)
-    job_id = submit_script(testbed, "true", tmp_path, after=[blocker_id])
-    apply_faults(list_process_names(testbed, "broker", "etcd"), faults.kill_process)
-    apply_faults(list_process_names(testbed, "etcd"), faults.erase_disk)
-    apply_faults(list_process_names(testbed, "etcd", "broker"), faults.restart_process)
-    testbed.wait_until_ready()
-    (tmp_path / "resumed").touch()
-    status = wait_for_job(testbed, job_id)
-    assert status.state == "completed" or "environment" in status.reason, status.reason
-    check_promise(status.state == "completed", status.reason)
-
-
 @mark_known_bug("K48")
 def test_result_of_a_job_after_the_backup_stays_complete(testbed, tmp_path):
     run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")

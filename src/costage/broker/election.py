@@ -57,10 +57,12 @@ class Election:
         """A broker that cannot store or index segments serves none, so that any healthy standby challenges it."""
         return 0 if self._follower.segments.is_failing else self.count_reachable_agents()
 
-    def find_peer_ahead(self) -> ProcessConfig | None:
+    async def find_peer_ahead(self) -> ProcessConfig | None:
         """Return the peer with the latest position, if that is later than this broker's."""
+        # The quorum may have formed, with a reverted member, since the latest polls of `monitor_peer`.
+        statuses = await self._follower.peers.collect_site_statuses(self._broker.site)
         latest_peer, latest_position = None, self._follower.logged.position
-        for peer, status in self._peer_statuses.items():
+        for peer, status in (self._peer_statuses | statuses).items():
             if status and latest_position.precedes(status.position):
                 latest_peer, latest_position = peer, status.position
         return latest_peer

@@ -10,7 +10,6 @@ from typing import Any
 from costage.broker.audit import describe_request, write_entries
 from costage.broker.core_runner import CoreRunner
 from costage.broker.election import Election
-from costage.broker.environment_cache import EnvironmentCache
 from costage.broker.indexes import StateIndexes
 from costage.broker.registrar import commit_segments, stage_segment
 from costage.broker.tape.clock import LeaderClock
@@ -43,7 +42,6 @@ class BrokerService:
         self._follower = follower
         self._etcd = etcd
         self._election = Election(config, broker, follower, etcd)
-        self._environments = EnvironmentCache(follower, etcd)
         self._term: Term | None = None
         self._indexes = self._build_indexes()
         self._leader_clock = LeaderClock(follower.state)
@@ -90,7 +88,6 @@ class BrokerService:
             for peer in self._follower.peers.peers:
                 tasks.create_task(self._election.monitor_peer(peer))
             tasks.create_task(self._maintain_indexes())
-            tasks.create_task(self._environments.run_forever())
             while True:
                 await self._election.wait_for_turn()
                 await self._run_term()
@@ -105,6 +102,7 @@ class BrokerService:
         writer = LogWriter(
             self._etcd, follower.logged, follower.status, self._broker.name, min_epoch, follower.segments
         )
+        writer.entry_listener = follower.environments.save_entries
         term = self._term = Term(self._indexes, follower, self._election, writer, self._leader_clock, self._config_path)
         await follower.stop_following()
         delay = 0.0
@@ -114,8 +112,6 @@ class BrokerService:
             except NotLeaderError:
                 _logger.info("remaining a standby: another broker has won the election or sent a heartbeat")
             else:
-                if follower.is_etcd_behind:
-                    await writer.write_entries(dict(self._environments.entries))
                 # In its own task, because a failed task group cancels the task that runs it.
                 await asyncio.create_task(term.run())
         except* UnavailableError as group:

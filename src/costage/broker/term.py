@@ -85,7 +85,7 @@ class Term:
                 raise
 
     async def _recover_lost_deltas(self) -> None:
-        if peer := self._election.find_peer_ahead():
+        if peer := await self._election.find_peer_ahead():
             await self._follower.load_from_peer(peer)
         if self._follower.is_etcd_behind:
             _logger.error(
@@ -95,7 +95,20 @@ class Term:
             )
         # An empty log is no proof of a new cluster: the block servers may have outlived all control state.
         if self._follower.is_etcd_behind or not (self._writer.head.sequence and self._writer.can_extend_checkpoint()):
+            await self._restore_environments()
             await self._writer.rewrite_state()
+
+    async def _restore_environments(self) -> None:
+        """Put those that etcd has lost. `EnvironmentCollector` then deletes any that no job needs."""
+        follower = self._follower
+        positions = {peer: status.position for peer, status in (await follower.peers.collect_statuses()).items()}
+        entries: dict[bytes, bytes] = {}
+        while part := await follower.environments.read_entries(max(entries, default=b"")):
+            entries |= part
+        # A key rotation changes the values, so the latest peer's come last.
+        for peer in sorted(positions, key=lambda peer: (positions[peer].epoch, positions[peer].sequence)):
+            entries |= await follower.peers.fetch_environments(peer)
+        await self._writer.write_entries(entries)
 
     async def _send_heartbeats(self) -> None:
         connect = partial(connect_etcd, self._config, self._follower.process.site)

@@ -44,6 +44,12 @@ class ReadSnapshot(Request[SnapshotPart], frozen=True):
     start_index: int
 
 
+class ReadEnvironments(Request[dict[bytes, bytes]], frozen=True):
+    """Read the peer's first encrypted environments whose etcd keys follow `after_key`."""
+
+    after_key: bytes
+
+
 class ReadSegment(Request[bytes], frozen=True):
     segment_id: str
 

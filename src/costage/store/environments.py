@@ -1,4 +1,4 @@
-"""Jobs' environments, which may hold passwords. Each is encrypted, in its own etcd key, which no follower copies."""
+"""Jobs' environments, which may hold passwords. Each is encrypted, in its own etcd key outside the log."""
 
 import contextlib
 import hmac

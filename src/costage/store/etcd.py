@@ -1,7 +1,10 @@
 """A client for the JSON gateway of etcd 3.4 and later."""
 
+import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Sequence
+import logging
+from collections import Counter
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine, Iterable, Sequence
 from typing import Any, Self, TypeVar
 
 import aiohttp
@@ -18,6 +21,9 @@ BACKEND_QUOTA = 8 * 2**30
 MAX_REQUEST_SIZE = 64 * 2**20
 _HEDGE_DELAY = 0.5
 _SCAN_HEDGE_DELAY = 2.0
+_WITNESS_HEDGE_FRACTION = 0.5
+_DIVERGENCE_COUNT = 3
+"""Consecutive replies that the other members contradict. A change of the leader can explain fewer."""
 _MIN_UPLOAD_RATE = 1e6
 _GRPC_OUT_OF_RANGE = 11
 _FRAGMENT_SIZE = 3 * 2**20
@@ -31,9 +37,15 @@ _COMPARED_KEYS = (_LOG_PREFIX + b"leader", _LOG_PREFIX + b"head")
 Reply = TypeVar("Reply")
 Operation = dict[str, Any]
 
+_logger = logging.getLogger(__name__)
+
 
 class CompactedError(CostageError):
     """The requested revision is outside the history that etcd holds."""
+
+
+class LeaseNotFoundError(CostageError):
+    """The lease has expired or was revoked."""
 
 
 class _ReplyTooLargeError(CostageError):
@@ -49,6 +61,7 @@ class KeyValue(msgspec.Struct, frozen=True):
 class Header(msgspec.Struct, frozen=True):
     member_id: str = ""
     revision: int = 0
+    raft_term: int = 0
 
 
 class RangeReply(msgspec.Struct, frozen=True):
@@ -154,6 +167,8 @@ class EtcdClient:
 
     def __init__(self, endpoints: Sequence[str], security_directory: str) -> None:
         self._failover = Failover(endpoints)
+        self._witnesses = {each: Failover([other for other in endpoints if other != each]) for each in endpoints}
+        self._contradiction_counts = Counter[str]()
         context = create_client_context(security_directory, with_certificate=True)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context),
@@ -186,6 +201,8 @@ class EtcdClient:
                     failure = msgspec.json.decode(await response.read(), type=_ErrorReply)
                     if method == "kv/range" and "larger than max" in failure.message:
                         raise _ReplyTooLargeError(f"etcd at {endpoint} refused {method}: {failure.message}")
+                    if "lease not found" in failure.message:
+                        raise LeaseNotFoundError(f"etcd at {endpoint} refused {method}: {failure.message}")
                     error_type = CompactedError if failure.code == _GRPC_OUT_OF_RANGE else UnavailableError
                     raise error_type(f"etcd at {endpoint} refused {method}: {failure.message}")
                 yield response
@@ -209,24 +226,87 @@ class EtcdClient:
         async def call_member(endpoint: str, remaining: float) -> Reply:
             return await self.call_endpoint(endpoint, method, request, reply_type, remaining)
 
-        return await self._failover.call(f"etcd {method}", call_member, timeout, hedge_delay)
+        return await self.call_any_member(method, call_member, timeout, hedge_delay)
+
+    async def call_any_member(
+        self,
+        name: str,
+        call_member: Callable[[str, float], Coroutine[Any, Any, Reply]],
+        timeout: float,
+        hedge_delay: float = _HEDGE_DELAY,
+    ) -> Reply:
+        """Return the first result of `call_member(endpoint, timeout)`."""
+        return await self._failover.call(f"etcd {name}", call_member, timeout, hedge_delay)
+
+    async def _confirm_reply(
+        self,
+        endpoint: str,
+        ask_witness: Callable[[str, float], Coroutine[Any, Any, bool]],
+        timeout: float,
+        delay: float,
+    ) -> None:
+        """Raise UnavailableError unless `ask_witness(endpoint, timeout)` is true for another member.
+
+        Each member evaluates requests on its own backend, which has no checksum, so a damaged one answers wrongly.
+        """
+        witnesses, contradicting = self._witnesses[endpoint], set[str]()
+
+        async def call_witness(witness: str, remaining: float) -> bool:
+            if await ask_witness(witness, remaining):
+                return True
+            contradicting.add(witness)
+            if len(contradicting) < len(witnesses.addresses):
+                raise UnavailableError(f"etcd at {witness} contradicts etcd at {endpoint}")
+            return False
+
+        if await witnesses.call("etcd confirmation", call_witness, timeout, _WITNESS_HEDGE_FRACTION * delay):
+            self._contradiction_counts[endpoint] = 0
+            return
+        message = f"the keys of etcd at {endpoint} differ from those of all other members"
+        self._contradiction_counts[endpoint] += 1
+        if self._contradiction_counts[endpoint] == _DIVERGENCE_COUNT:
+            _logger.error("%s: replace that member", message)
+        raise UnavailableError(message)
 
     async def read_keys(self, keys: Sequence[bytes], timeout: float = DEFAULT_TIMEOUT) -> TransactionReply:
         """Read the latest values of `keys`.
 
         In older releases, a member that was paused can answer a linearizable read with stale values.
         """
-        return await self.transact([], [BARRIER, *map(build_get, keys)], timeout=timeout)
+        return await self.transact([], [BARRIER, *map(build_get, keys)], timeout=timeout, needs_witness=True)
 
-    async def scan(self, start: bytes, end: bytes, revision: int = 0, *, keys_only: bool = False) -> list[KeyValue]:
-        """Return the entries from `start` up to `end` as of `revision`, by default the latest, in key order."""
+    async def _read_range(self, request: Operation, needs_witness: bool) -> RangeReply:
+        async def call_member(endpoint: str, remaining: float) -> RangeReply:
+            async def ask_witness(witness: str, timeout: float) -> bool:
+                try:
+                    other = await self.call_endpoint(
+                        witness, "kv/range", request | {"keys_only": True}, RangeReply, timeout
+                    )
+                except CompactedError as error:  # Also for a revision that the witness has yet to apply.
+                    raise UnavailableError(str(error)) from None
+                return list(other.kvs) == [KeyValue(entry.key, b"", entry.mod_revision) for entry in reply.kvs]
+
+            reply = await self.call_endpoint(endpoint, "kv/range", request, RangeReply, remaining)
+            if needs_witness:
+                await self._confirm_reply(endpoint, ask_witness, remaining, _HEDGE_DELAY)
+            return reply
+
+        return await self.call_any_member("kv/range", call_member, 30, _SCAN_HEDGE_DELAY)
+
+    async def scan(
+        self, start: bytes, end: bytes, revision: int = 0, *, keys_only: bool = False, needs_witness: bool = False
+    ) -> list[KeyValue]:
+        """Return the entries from `start` up to `end` as of `revision`, by default the latest, in key order.
+
+        With `needs_witness`, a second member must have the same keys and revisions.
+        """
         fragments: list[KeyValue] = []
         limit = _MAX_SCAN_COUNT
         revision = revision or (await self.read_keys([])).header.revision
         while True:
             request = {"key": start, "range_end": end, "revision": revision, "limit": limit, "keys_only": keys_only}
             try:
-                reply = await self.call("kv/range", request, RangeReply, timeout=30, hedge_delay=_SCAN_HEDGE_DELAY)
+                reply = await self._read_range(request, needs_witness)
             except _ReplyTooLargeError:
                 if limit == 1:
                     raise
@@ -245,41 +325,69 @@ class EtcdClient:
         success: Sequence[Operation],
         failure: Sequence[Operation] = (),
         timeout: float = DEFAULT_TIMEOUT,
+        *,
+        needs_witness: bool = False,
     ) -> TransactionReply:
+        """With `needs_witness`, a second member must have the same leader record, which fences every write."""
         puts = [operation["request_put"] for operation in success if "request_put" in operation]
         upload_time = sum(len(put["value"]) for put in puts) / _MIN_UPLOAD_RATE
         probes = list(map(build_get, _COMPARED_KEYS))
         # A comparison that succeeds is its own check.
-        branches = {True: [*success, *([] if compare else probes)], False: [*failure, *probes]}
+        branches = {True: [*success, *(probes if needs_witness or not compare else [])], False: [*failure, *probes]}
         request = {"compare": compare, "success": branches[True], "failure": branches[False]}
+        leader_request = {"key": _COMPARED_KEYS[0], "serializable": True}
 
         async def call_member(endpoint: str, remaining: float) -> TransactionReply:
             reply = await self.call_endpoint(endpoint, "kv/txn", request, TransactionReply, remaining)
             for operation, response in zip(branches[reply.succeeded], reply.responses, strict=False):
                 for entry in response.response_range.kvs:
                     _verify_entry(endpoint, operation["request_range"], entry)
-            response_count = len(success if reply.succeeded else failure)
-            return msgspec.structs.replace(reply, responses=reply.responses[:response_count])
+            return reply
 
-        return await self._failover.call("etcd kv/txn", call_member, timeout + upload_time, _HEDGE_DELAY + upload_time)
+        async def call_with_witness(endpoint: str, remaining: float) -> TransactionReply:
+            async def ask_witness(witness: str, timeout: float) -> bool:
+                if not puts:
+                    # Two members have applied a leader's record before it commits, so both reads may be concurrent.
+                    other = await self.call_endpoint(witness, "kv/range", leader_request, RangeReply, timeout)
+                await has_reply.wait()
+                expected = reply.responses[-len(probes)].response_range.kvs
+                if puts or other.kvs != expected:
+                    other = await self.call_endpoint(witness, "kv/range", leader_request, RangeReply, timeout)
+                    if other.header.revision < reply.header.revision:
+                        linearizable_request = leader_request | {"serializable": False}
+                        other = await self.call_endpoint(witness, "kv/range", linearizable_request, RangeReply, timeout)
+                return other.kvs == expected
+
+            has_reply = asyncio.Event()
+            confirmation = asyncio.create_task(self._confirm_reply(endpoint, ask_witness, remaining, _HEDGE_DELAY))
+            try:
+                reply = await call_member(endpoint, remaining)
+                has_reply.set()
+                await confirmation
+                return reply
+            finally:
+                confirmation.cancel()
+                await asyncio.gather(confirmation, return_exceptions=True)
+
+        call = call_with_witness if needs_witness else call_member
+        reply = await self.call_any_member("kv/txn", call, timeout + upload_time, _HEDGE_DELAY + upload_time)
+        response_count = len(success if reply.succeeded else failure)
+        return msgspec.structs.replace(reply, responses=reply.responses[:response_count])
 
     async def compact(self, revision: int) -> None:
         with contextlib.suppress(CompactedError):
             await self.call("kv/compaction", {"revision": revision}, dict)
 
-    async def watch(self, prefix: bytes, start_revision: int, idle_timeout: float) -> AsyncGenerator[list[KeyValue]]:
-        """Yield the puts of whole revisions until the member fails, or sends nothing for `idle_timeout` seconds.
+    async def watch(
+        self, start: bytes, end: bytes, start_revision: int, idle_timeout: float
+    ) -> AsyncGenerator[list[KeyValue]]:
+        """Yield the changes of whole revisions until the member fails, or sends nothing for `idle_timeout` seconds.
 
-        Always ends with an `UnavailableError`; the next request then goes to another member.
+        A deleted key has no value. Always ends with an `UnavailableError`; the next request goes to another member.
         """
         index = self._failover.get_preferred_index()
         endpoint = self._failover.addresses[index]
-        request = {
-            "key": prefix,
-            "range_end": get_prefix_end(prefix),
-            "start_revision": start_revision,
-            "filters": ["NODELETE"],
-        }
+        request = {"key": start, "range_end": end, "start_revision": start_revision}
         timeout = aiohttp.ClientTimeout(connect=idle_timeout, sock_read=idle_timeout)
         try:
             async with self._post_request(endpoint, "watch", {"create_request": request}, timeout) as response:

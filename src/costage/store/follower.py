@@ -24,8 +24,11 @@ from costage.protocol.store_api import PeerStatus, Position, SnapshotPart
 from costage.store import log
 from costage.store.catalog import open_catalog
 from costage.store.codec import decode_value, encode_value
+from costage.store.commit_leases import COMMIT_LEASE_MARGIN, CommitLeaseCheck
 from costage.store.disk_log import DiskLog
-from costage.store.etcd import CompactedError, KeyValue, connect_etcd
+from costage.store.environment_mirror import EnvironmentMirror
+from costage.store.environments import ENVIRONMENT_PREFIX
+from costage.store.etcd import CompactedError, KeyValue, connect_etcd, get_prefix_end
 from costage.store.log import LogGapError, LoggedState, LogStatus
 from costage.store.namespace import Namespace
 from costage.store.pages import PageSnapshot
@@ -35,8 +38,6 @@ from costage.store.segment_store import SegmentStore
 STALENESS_TIMEOUT = 3.0
 _WATCH_IDLE_TIMEOUT = 3 * log.HEARTBEAT_INTERVAL
 _ETCD_TIMEOUT = 2.0
-_FENCE_TIMEOUT = 7.0
-"""A read fences a leader that has been silent for this long, which is less than any delta has for its commit."""
 _POLL_INTERVAL = 0.1
 _CORRUPTION_RETRY_INTERVAL = 1.0
 _HEAD_READ_INTERVAL = 0.005
@@ -67,6 +68,7 @@ class StateFollower:
             store_api.GetPeerStatus: self._get_status,
             GetCatalogVersion: self._get_catalog_version,
             store_api.ReadSnapshot: self._read_snapshot,
+            store_api.ReadEnvironments: self._read_environments,
             store_api.ReadSegment: self._read_segment,
             store_api.WriteSegment: self._write_segment,
         }
@@ -81,6 +83,11 @@ class StateFollower:
         self._next_head_read: asyncio.Task[Position | None] | None = None
         self._head_read_at = -math.inf
         self._read_head_revision = 0
+        self._etcd_check_lock = asyncio.Lock()
+        self._etcd_checked_at = self._etcd_check_ended_at = -math.inf
+        self._peer_position = Position()
+        """The latest of any peer after an outage or election of etcd, in which it may have lost deltas."""
+        self._peer_raft_term = 0
         self.may_be_old = True
         """Whether the state may lack deltas that this process had before its start."""
         self.had_old_disk = True
@@ -101,6 +108,8 @@ class StateFollower:
             self.segments = SegmentStore(directory / "segments", process.site, self.peers)
             self.catalog = open_catalog(directory)
             self.etcd = await stack.enter_async_context(connect_etcd(config, process.site))
+            self._lease_check = CommitLeaseCheck(self.etcd)
+            self.environments = stack.enter_context(contextlib.closing(EnvironmentMirror(directory / "environments")))
             if process in config.agents:
                 self._disk = stack.enter_context(contextlib.closing(DiskLog(directory / "state-v1.sqlite")))
             self.logged = await self._disk.load() if self._disk else LoggedState()
@@ -115,6 +124,8 @@ class StateFollower:
             self._tasks = await stack.enter_async_context(asyncio.TaskGroup())
             maintenance = self.segments.maintain_catalog(self.catalog, self.state, self._notify_listeners)
             stack.callback(self._tasks.create_task(maintenance).cancel)
+            if self._disk:
+                stack.callback(self._tasks.create_task(self._check_etcd_forever()).cancel)
             self.resume_following()
             stack.callback(lambda: self._follow_task.cancel())
             self._stack = stack.pop_all()
@@ -201,14 +212,43 @@ class StateFollower:
     async def _read_head(self) -> Position | None:
         await asyncio.sleep(max(0.0, self._head_read_at + _HEAD_READ_INTERVAL - time.monotonic()))
         self._next_head_read, self._head_read_at = None, time.monotonic()
-        is_leader_silent = self._head_read_at > self.leader_seen_at + _FENCE_TIMEOUT
         try:
-            entry = await log.read_head(self.etcd, 2 * _ETCD_TIMEOUT, self.status if is_leader_silent else None)
+            await self._check_etcd(self._head_read_at - COMMIT_LEASE_MARGIN)
+            reply = await self.etcd.read_keys([log.HEAD_KEY], 2 * _ETCD_TIMEOUT)
+            if reply.header.raft_term != self._peer_raft_term:
+                await self._check_etcd(time.monotonic())
         except UnavailableError:
             return None
+        entry = next(iter(reply.list_entries()), None)
         head: Position = decode_value(entry.value, Position) if entry else Position()
         self._read_head_revision = entry.mod_revision if entry else 0
-        return head
+        return self._peer_position if head.precedes(self._peer_position) else head
+
+    async def _check_etcd(self, min_time: float) -> None:
+        """Return once a check that started after `min_time` has excluded late deltas, and has detected lost ones."""
+        if self._etcd_checked_at >= min_time:
+            return
+        async with self._etcd_check_lock:
+            if self._etcd_checked_at >= min_time:
+                return
+            started_at = time.monotonic()
+            await self._lease_check.revoke_overdue_leases(
+                min_time + COMMIT_LEASE_MARGIN + 2 * _ETCD_TIMEOUT - started_at
+            )
+            had_outage = time.monotonic() > self._etcd_check_ended_at + STALENESS_TIMEOUT
+            if had_outage or self._peer_raft_term != self._lease_check.raft_term:
+                for status in (await self.peers.collect_site_statuses(self.process.site)).values():
+                    if self._peer_position.precedes(status.position):
+                        self._peer_position = status.position
+                self._peer_raft_term = self._lease_check.raft_term
+            self._etcd_checked_at, self._etcd_check_ended_at = started_at, time.monotonic()
+
+    async def _check_etcd_forever(self) -> None:
+        """Spare lookups the round trips of `_check_etcd`."""
+        while True:
+            await asyncio.sleep(COMMIT_LEASE_MARGIN / 2)
+            with contextlib.suppress(UnavailableError):
+                await self._check_etcd(time.monotonic())
 
     async def wait_until(self, condition: Callable[[], bool]) -> None:
         while not condition():
@@ -300,8 +340,12 @@ class StateFollower:
                 await _wait_after_corruption(error)
 
     async def _watch_log(self) -> None:
-        watch = self.etcd.watch(log.LOG_PREFIX, self.status.revision + 1, _WATCH_IDLE_TIMEOUT)
-        async with contextlib.aclosing(watch):
+        # No other key is between the two prefixes.
+        end_key = get_prefix_end(log.LOG_PREFIX)
+        watch = self.etcd.watch(ENVIRONMENT_PREFIX, end_key, self.status.revision + 1, _WATCH_IDLE_TIMEOUT)
+        reconciliation = self._tasks.create_task(self.environments.reconcile_entries(self.etcd, self.status.revision))
+        async with contextlib.aclosing(watch), contextlib.AsyncExitStack() as stack:
+            stack.callback(reconciliation.cancel)
             async for puts in watch:
                 position = self.logged.position
                 for put in puts:
@@ -317,7 +361,9 @@ class StateFollower:
 
     def _apply_put(self, put: KeyValue) -> None:
         self.status.apply_put(put)
-        if put.key.startswith(log.DELTA_PREFIX):
+        if put.key.startswith(ENVIRONMENT_PREFIX):
+            self.environments.save_entries({put.key: put.value}, put.mod_revision)
+        elif put.key.startswith(log.DELTA_PREFIX) and put.value:
             self._apply_entry(put.value)
         elif put.key in (log.LEADER_KEY, log.HEARTBEAT_KEY):
             self.leader_seen_at = time.monotonic()
@@ -345,6 +391,10 @@ class StateFollower:
         if next_index is None:
             self._served_snapshot = None
         return SnapshotPart(encoded_checkpoint, pages, next_index)
+
+    async def _read_environments(self, identity: Identity, request: store_api.ReadEnvironments) -> dict[bytes, bytes]:
+        identity.require_admin()
+        return await self.environments.read_entries(request.after_key)
 
     async def _read_segment(self, identity: Identity, request: store_api.ReadSegment) -> bytes:
         identity.require_admin()

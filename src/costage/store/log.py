@@ -13,7 +13,7 @@ from costage.model.segments import Purge, Segment
 from costage.model.state import COUNTER_NAMES, ClusterState, Delta
 from costage.protocol.store_api import Position
 from costage.store.codec import decode_value
-from costage.store.etcd import BARRIER, EtcdClient, KeyValue, build_delete, build_get, compare_revision, get_prefix_end
+from costage.store.etcd import EtcdClient, KeyValue, get_prefix_end
 from costage.store.pages import PageKey, PageSnapshot, find_changed_pages, load_page
 
 LOG_PREFIX = b"/costage/log/"
@@ -26,8 +26,6 @@ DELTA_PREFIX = LOG_PREFIX + b"delta/"
 PAGE_PREFIX = b"/costage/page/"
 CHALLENGER_KEY = b"/costage/challenger"
 COMMIT_LEASE_KEY = b"/costage/commit-lease"
-WRITER_KEY = b"/costage/writer"
-"""A copy of the leader key. Its deletion fences the leader, and works while etcd's quota refuses every put."""
 
 HEARTBEAT_INTERVAL = 0.4
 CHECKPOINT_DELTA_COUNT = 2000
@@ -94,24 +92,6 @@ class LogStatus(msgspec.Struct):
             self.head, self.head_revision = decode_value(put.value, Position), put.mod_revision
         elif put.key == CHECKPOINT_KEY:
             self.checkpoint, self.checkpoint_revision = decode_value(put.value, Checkpoint), put.mod_revision
-
-
-async def read_head(etcd: EtcdClient, timeout: float, silent_status: LogStatus | None = None) -> KeyValue | None:
-    """Return the head key. Fence the leader first if it has sent no heartbeat since `silent_status`.
-
-    etcd restarts its leases at an election, so a delta that a network holds back could outlive its commit lease, and
-    change a name after this read.
-    """
-    if silent_status is None:
-        reply = await etcd.read_keys([HEAD_KEY], timeout)
-    else:
-        conditions = [
-            compare_revision(LEADER_KEY, silent_status.leader_revision),
-            compare_revision(HEARTBEAT_KEY, silent_status.heartbeat_revision),
-        ]
-        read = build_get(HEAD_KEY)
-        reply = await etcd.transact(conditions, [build_delete(WRITER_KEY), read], [BARRIER, read], timeout)
-    return next(iter(reply.list_entries()), None)
 
 
 def get_delta_key(sequence: int) -> bytes:
@@ -231,7 +211,7 @@ async def read_image(
 ) -> Image:
     """Without `fetch_segment`, the image may lack pages of the file table, and those too large for etcd."""
     prefix = get_page_prefix(status.checkpoint.page_generation)
-    entries = await etcd.scan(prefix, get_prefix_end(prefix), status.revision)
+    entries = await etcd.scan(prefix, get_prefix_end(prefix), status.revision, needs_witness=True)
     pages = {entry.key.removeprefix(prefix).decode(): entry.value for entry in entries}
     image = Image(status.checkpoint, pages, await read_entries(etcd, status, status.checkpoint.position.sequence))
     if fetch_segment:

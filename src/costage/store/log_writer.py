@@ -6,10 +6,9 @@ import logging
 import math
 import os
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Protocol
 
-import msgspec
 from msgspec.structs import replace
 
 from costage.model.errors import IntegrityError, NotLeaderError, ProtocolError, UnavailableError
@@ -18,11 +17,13 @@ from costage.model.state import Change, Delta
 from costage.protocol.store_api import Position
 from costage.store import log
 from costage.store.codec import decode_value, encode_value
+from costage.store.commit_leases import COMMIT_LEASE_MARGIN, Lease
 from costage.store.etcd import (
     MAX_FRAGMENT_COUNT,
     MAX_REQUEST_SIZE,
     CompactedError,
     EtcdClient,
+    LeaseNotFoundError,
     Operation,
     TransactionReply,
     build_delete,
@@ -62,10 +63,6 @@ class PageSegmentStore(Protocol):
     def retain_page_segments(self, segment_ids: Collection[str]) -> None: ...
 
 
-class _LeaseGrant(msgspec.Struct, frozen=True):
-    lease_id: str = msgspec.field(name="ID")
-
-
 class LogWriter:
     """One term of leadership. Every method raises NotLeaderError once the term has ended, and waits out an outage."""
 
@@ -85,7 +82,7 @@ class LogWriter:
         # The clock keeps epochs increasing even if etcd and every reachable peer have lost the latest one.
         self.epoch = max(status.leader.epoch + 1, min_epoch, int(time.time()))
         self._leader_value = encode_value(Leader(self.epoch, broker))
-        self._fences = [compare_value(key, self._leader_value) for key in (log.LEADER_KEY, log.WRITER_KEY)]
+        self._fences = [compare_value(log.LEADER_KEY, self._leader_value)]
         self._election_conditions = [
             compare_revision(log.LEADER_KEY, status.leader_revision),
             compare_revision(log.HEARTBEAT_KEY, status.heartbeat_revision),
@@ -98,6 +95,8 @@ class LogWriter:
         self.lease_deadline = 0.0
         self._commit_lease = "", -math.inf
         """Its id, and when it expires."""
+        self.entry_listener: Callable[[Mapping[bytes, bytes], int], None] = lambda entries, revision: None
+        """Called with the committed changes of keys outside the log."""
 
     def has_lease(self) -> bool:
         return time.monotonic() < self.lease_deadline
@@ -111,6 +110,18 @@ class LogWriter:
             except UnavailableError as error:
                 _logger.warning("retrying a transaction: %s", error)
 
+    async def _confirm_leadership(self) -> None:
+        """A damaged member that has missed an election accepts the former leader's transactions."""
+        while not self.has_lease():
+            try:
+                reply = await self._etcd.read_keys([log.LEADER_KEY])
+            except UnavailableError as error:
+                _logger.warning("retrying to confirm the leadership: %s", error)
+                continue
+            if [entry.value for entry in reply.list_entries()] != [self._leader_value]:
+                raise self._end_term("etcd names another leader")
+            return
+
     async def _put_once(
         self, key: bytes, value: bytes, conditions: Sequence[Operation], operations: Sequence[Operation]
     ) -> int:
@@ -119,6 +130,7 @@ class LogWriter:
         After a timeout the repeated transaction fails its conditions, and the key tells whether the first one won.
         """
         reply = await self._run_transaction(conditions, [*operations, build_put(key, value)], [build_get(key)])
+        await self._confirm_leadership()
         if reply.succeeded:
             return reply.header.revision
         for entry in reply.list_entries():
@@ -132,7 +144,7 @@ class LogWriter:
 
     async def claim_leadership(self) -> None:
         """Succeeds only if neither a heartbeat nor a delta was committed after the constructor's `status`."""
-        puts = [build_put(log.HEAD_KEY, encode_value(self.head)), build_put(log.WRITER_KEY, self._leader_value)]
+        puts = [build_put(log.HEAD_KEY, encode_value(self.head))]
         await self._put_once(log.LEADER_KEY, self._leader_value, self._election_conditions, puts)
 
     async def renew_lease(self, agent_count: int, etcd: EtcdClient | None = None) -> str | None:
@@ -144,7 +156,9 @@ class LogWriter:
         reads = [build_get(log.HEAD_KEY), build_get(log.CHALLENGER_KEY)]
         operations = [build_put(log.HEARTBEAT_KEY, encode_value(agent_count)), *reads]
         try:
-            reply = await (etcd or self._etcd).transact(self._fences, operations, timeout=LEASE_DURATION)
+            reply = await (etcd or self._etcd).transact(
+                self._fences, operations, timeout=LEASE_DURATION, needs_witness=True
+            )
         except UnavailableError as error:
             _logger.warning("heartbeat failed: %s", error)
             return None
@@ -164,13 +178,13 @@ class LogWriter:
         self.lease_deadline = 0.0
         put_leader = build_put(log.LEADER_KEY, encode_value(Leader(self.epoch, None, successor)))
         with contextlib.suppress(UnavailableError):
-            await self._etcd.transact(self._fences[:1], [put_leader], timeout=0.5)
+            await self._etcd.transact(self._fences, [put_leader], timeout=0.5)
 
     async def _grant_commit_lease(self, duration: int) -> tuple[str, float]:
         while True:
             try:
-                grant = await self._etcd.call("lease/grant", {"TTL": duration}, _LeaseGrant)
-                return grant.lease_id, time.monotonic() + duration
+                grant = await self._etcd.call("lease/grant", {"TTL": duration}, Lease)
+                return grant.lease_id, time.monotonic() + grant.remaining_seconds
             except UnavailableError as error:
                 _logger.warning("retrying the grant of an etcd lease: %s", error)
 
@@ -182,11 +196,16 @@ class LogWriter:
 
     async def _build_deadline_put(self, deadline: float) -> Operation:
         """Return an operation that fails its transaction after `deadline`, also one that a network has held back."""
-        (lease_id, expires_at), now = self._commit_lease, time.monotonic()
-        if now >= deadline:
-            raise TimeoutError
-        if not now + COMMIT_LEASE_DURATION / 2 < expires_at <= deadline:
-            lease_id, _ = await self._grant_commit_lease(max(int(deadline - now), 1))
+        (lease_id, expires_at), max_expiry_time = self._commit_lease, deadline - COMMIT_LEASE_MARGIN
+        min_expiry_time = time.monotonic() + COMMIT_LEASE_DURATION / 2
+        while not min_expiry_time < expires_at <= max_expiry_time:
+            # One second is left for the grant.
+            if (duration := int(max_expiry_time - time.monotonic()) - 1) < 1:
+                raise TimeoutError
+            lease_id, expires_at = await self._grant_commit_lease(min(duration, COMMIT_LEASE_DURATION))
+            min_expiry_time = -math.inf
+            if duration >= COMMIT_LEASE_DURATION:
+                self._commit_lease = lease_id, expires_at
         return {"request_put": {"key": log.COMMIT_LEASE_KEY, "value": b"", "lease": lease_id}}
 
     async def commit_changes(
@@ -212,25 +231,36 @@ class LogWriter:
                     writes += [build_put(key, value) for key, value in entries.items()]
                 else:
                     await self.write_entries(entries)
-                if deadline < math.inf:
-                    writes.append(await self._build_deadline_put(deadline))
-                await self._put_once(log.HEAD_KEY, encode_value(position), conditions, writes)
+                    entries = {}
+                revision = await self._put_head(position, conditions, writes, deadline)
         except TimeoutError:
             raise self._end_term(f"delta {delta.sequence} did not commit before its requests expired") from None
         self.head = position
         self._logged.advance_position(delta, data)
+        self.entry_listener(entries, revision)
+
+    async def _put_head(
+        self, position: Position, conditions: Sequence[Operation], writes: Sequence[Operation], deadline: float
+    ) -> int:
+        while True:
+            deadline_puts = [await self._build_deadline_put(deadline)] if deadline < math.inf else []
+            try:
+                return await self._put_once(log.HEAD_KEY, encode_value(position), conditions, [*writes, *deadline_puts])
+            except LeaseNotFoundError:
+                self._commit_lease = "", -math.inf
 
     async def write_entries(self, entries: Mapping[bytes, bytes]) -> None:
         """Put keys outside the log, and delete those whose value is empty."""
         pending = list(entries.items())
         while pending:
-            writes, size = list[Operation](), 0
+            writes, batch, size = list[Operation](), {}, 0
             while pending and len(writes) < _MAX_PAGE_COUNT and size < _MAX_PAGE_BATCH_SIZE:
                 key, value = pending.pop()
                 writes += build_large_write(key, value)
-                size += len(value)
-            if not (await self._run_transaction(self._fences, writes)).succeeded:
+                batch[key], size = value, size + len(value)
+            if not (reply := await self._run_transaction(self._fences, writes)).succeeded:
                 raise self._end_term(f"etcd refused its write of {key.decode()}")
+            self.entry_listener(batch, reply.header.revision)
 
     def can_extend_checkpoint(self) -> bool:
         """A state from a peer does not tell which pages changed between etcd's checkpoint and its own position."""

@@ -8,7 +8,7 @@ from costage.model.config import ClusterConfig, ProcessConfig
 from costage.model.errors import CostageError, ProtocolError, UnavailableError
 from costage.protocol.rpc_async import AsyncRpcClient
 from costage.protocol.rpc_base import ReplyT, Request
-from costage.protocol.store_api import GetPeerStatus, PeerStatus, ReadSnapshot
+from costage.protocol.store_api import GetPeerStatus, PeerStatus, ReadEnvironments, ReadSnapshot
 from costage.protocol.tokens import TokenIssuer
 from costage.store.codec import decode_value
 from costage.store.hedging import Failover
@@ -47,6 +47,38 @@ class PeerClient:
         """Return the status of each peer that answers."""
         statuses = await asyncio.gather(*map(self.get_status, self.peers))
         return {peer: status for peer, status in zip(self.peers, statuses, strict=True) if status}
+
+    async def collect_site_statuses(self, own_site: str) -> dict[ProcessConfig, PeerStatus]:
+        """Like `collect_statuses`, but return once `own_site` and a majority of the sites have answered."""
+
+        async def ask_site(site: str) -> bool:
+            peers = [peer for peer in self.peers if peer.site == site]
+            replies = await asyncio.gather(*map(self.get_status, peers))
+            statuses.update((peer, status) for peer, status in zip(peers, replies, strict=True) if status)
+            return any(replies) or site == own_site
+
+        statuses: dict[ProcessConfig, PeerStatus] = {}
+        tasks = {site: asyncio.create_task(ask_site(site)) for site in {own_site, *(peer.site for peer in self.peers)}}
+        try:
+            await tasks[own_site]
+            site_count = 0
+            for task in asyncio.as_completed(tasks.values()):
+                if 2 * (site_count := site_count + await task) > len(tasks):
+                    break
+        finally:
+            for pending in tasks.values():
+                pending.cancel()
+        return statuses
+
+    async def fetch_environments(self, peer: ProcessConfig) -> dict[bytes, bytes]:
+        """Return the encrypted environments that `peer` sends before any failure, by etcd key."""
+        entries: dict[bytes, bytes] = {}
+        with contextlib.suppress(CostageError):
+            while part := await self.client.call(
+                peer.address, ReadEnvironments(max(entries, default=b"")), timeout=TRANSFER_TIMEOUT
+            ):
+                entries |= part
+        return entries
 
     async def fetch_image(self, peer: ProcessConfig) -> Image:
         part = first_part = await self.client.call(peer.address, ReadSnapshot(0), timeout=TRANSFER_TIMEOUT)
