@@ -41,8 +41,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | outside 9, 11 | Only one file is requested while a remote archive calls every file missing, or a door answers with a page that is not HTML. The intact file fails for a recall window. | |
 | outside 24 | The format version in a ledger's header is damaged. The mover refuses to start. | |
 | K21 | All control state is lost, or cells have moved since the backup, and there is no space for copies. The restore's search stays open. | |
-| K22 | A just-started etcd member's only partner dies in that second. A third member that is behind waits for a restart or the partner. | |
-| K23 | One tick makes a delta above 64 MiB. The broker resigns, and drops its uncommitted changes. | |
 | K27 | A job with tasks has one corrupt tape file. It ends before its other tasks have run. | |
 | K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md), or at a restore. | |
 | T3-3 | A host is drained in a full cache, and no other site has space. The drain waits, with overfull servers. | |

@@ -1,4 +1,4 @@
-"""A delta never commits after its deadline, and no size of a page stops the log."""
+"""A delta never commits after its deadline, and no size of a delta or page stops the log."""
 
 import asyncio
 import os
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from costage.model.errors import CostageError, NotLeaderError
 from costage.model.records import Dataset
 from costage.store import log, log_writer
-from costage.store.etcd import MAX_REQUEST_SIZE, LeaseNotFoundError, StatusReply, connect_etcd
+from costage.store.etcd import MAX_REQUEST_SIZE, LeaseNotFoundError, StatusReply, connect_etcd, get_prefix_end
 from costage.store.follower import StateFollower
 from costage.store.peers import connect_peers
 from costage.store.segment_store import SegmentStore
@@ -84,6 +84,20 @@ async def deliver_transaction_after_lookup(config, directory):
             assert writer.head.sequence == head.sequence + 1
 
 
+async def commit_oversized_delta(config, directory):
+    log_writer.MAX_DELTA_SIZE = log_writer._DELTA_PART_SIZE = 10_000
+    process = replace(config.brokers[0], data_directory=str(directory))
+    async with connect_etcd(config, "east") as etcd, StateFollower(config, process) as follower:
+        writer, logged = await claim_leadership(config, etcd)
+        logged.state.apply(dataset := Dataset("oversized", "demo", (os.urandom(30_000).hex(),)))
+        await writer.commit_changes([dataset], time.time())
+        await follower.synchronize(30, with_outputs=False)
+        assert follower.state.datasets["oversized"] == dataset
+        for expected_count in (4, 0):
+            await writer.write_checkpoint(*writer.prepare_checkpoint())
+            assert len(await etcd.scan(log.DELTA_PART_PREFIX, get_prefix_end(log.DELTA_PART_PREFIX))) == expected_count
+
+
 async def checkpoint_large_page(config, directory):
     log_writer._MAX_ETCD_PAGE_SIZE = max_size = MAX_REQUEST_SIZE // 1000
     async with connect_etcd(config, "east") as etcd, connect_peers(config) as peers:
@@ -107,4 +121,5 @@ def test_late_delta_is_refused_and_large_page_leaves_etcd(start_testbed, tmp_pat
         testbed.faults.kill_process(broker.name)
     testbed.run_function("east", lambda: asyncio.run(deliver_transaction_late(config)))
     testbed.run_function("east", lambda: asyncio.run(deliver_transaction_after_lookup(config, tmp_path / "follower")))
+    testbed.run_function("east", lambda: asyncio.run(commit_oversized_delta(config, tmp_path / "follower")))
     testbed.run_function("east", lambda: asyncio.run(checkpoint_large_page(config, tmp_path)))

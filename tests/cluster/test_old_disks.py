@@ -174,7 +174,7 @@ def test_member_that_is_reverted_with_its_memory_hides_and_loses_no_output(testb
     for name in ("etcd-archive", "agent-archive", *(f"broker-{site}" for site in SITES)):
         faults.kill_process(name)
     faults.roll_back_disk("etcd-west")
-    member = testbed.start_command("west", command)
+    member = testbed.start_command("etcd-west", command)
     try:
         faults.heal_network()
         get_log_status(testbed, "east")

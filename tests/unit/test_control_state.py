@@ -100,14 +100,6 @@ def test_state_from_a_peer_cannot_extend_an_older_checkpoint():
         prepare_checkpoint(log.Image(checkpoint, snapshot.encode_pages(0, 9, 2**30)[0], []))
 
 
-async def test_oversized_delta_fails_without_a_transaction(monkeypatch):
-    monkeypatch.setattr("costage.store.log_writer.MAX_DELTA_SIZE", 1000)
-    writer = LogWriter(None, log.LoggedState(), log.LogStatus(), "b", 1)
-    with pytest.raises(ProtocolError, match="the limit is 1000"):
-        await writer.commit_changes([Removal("Output", random.Random(0).randbytes(2000).hex())], 0.0)
-    assert writer.head.sequence == 0
-
-
 def test_space_accounting_survives_a_reload_that_reuses_a_layout_id():
     states = ClusterState(), ClusterState()
     for state, names in zip(states, ("st", "stu"), strict=True):

@@ -106,6 +106,22 @@ def test_unconfirmed_disk_votes_only_if_every_member_answers(member_count, other
     assert bool(reason) == (other_count < member_count - 1)
 
 
+@pytest.mark.parametrize("is_confirmed", [False, True])
+async def test_confirmed_member_joins_an_etcd_that_has_had_no_quorum_since_its_start(launcher, is_confirmed):
+    async def fetch_document(url, *arguments):
+        return [service._Member("1", client_urls=("https://west:2379",))] if url.endswith("/members") else None
+
+    launcher._fetch_document = fetch_document
+    other = await launcher._fetch_status(SimpleNamespace(name="a", address="west:2379", peer_address="west:2380"))
+    agents = [ProcessConfig(f"agent{index}", f"site{index}", "", "") for index in range(3)]
+    config, own = (
+        SimpleNamespace(etcd=range(3), agents=agents, brokers=[]),
+        build_status("m", 5, is_confirmed=is_confirmed),
+    )
+    reason = explain_unsafe_vote(config, own, list(filter(None, [other])), dict.fromkeys(agents, Position(1, 9)))
+    assert bool(reason) != is_confirmed
+
+
 MEMBER_PROGRAM = """
 import pathlib, sys
 from costage.store.disk_guard import DiskGuard

@@ -38,7 +38,7 @@ IDLE_COMMIT_INTERVAL = 10.0
 """An empty delta this often advances the followers' `state.time`."""
 MAX_POLL_TIMEOUT = 60.0
 MAX_BATCH_SIZE = MAX_DELTA_SIZE // 8
-"""Further requests wait for the next delta, so that none exceeds what etcd accepts."""
+"""Further requests wait for the next delta, so that it takes one transaction."""
 _MIN_COMMIT_TIME = 10.0
 """A delta that misses the deadline of one of its requests ends the term, so a later request must be sent again."""
 

@@ -38,7 +38,8 @@ class EnvironmentMirror:
         if self._updated_keys is not None:
             self._updated_keys.update(entries)
         for key, value in entries.items():
-            self._executor.submit(self._write_entry, KeyValue(key, value, revision))
+            if key.startswith(ENVIRONMENT_PREFIX):
+                self._executor.submit(self._write_entry, KeyValue(key, value, revision))
 
     async def reconcile_entries(self, etcd: EtcdClient, revision: int) -> None:
         """Copy etcd's content at `revision`. The caller passes each later change to `save_entries`."""

@@ -364,6 +364,8 @@ class StateFollower:
         if put.key.startswith(ENVIRONMENT_PREFIX):
             self.environments.save_entries({put.key: put.value}, put.mod_revision)
         elif put.key.startswith(log.DELTA_PREFIX) and put.value:
+            if put.value.startswith(log.LARGE_DELTA_MARKER):
+                raise LogGapError(f"the watch does not cover the parts of {put.key.decode()}")
             self._apply_entry(put.value)
         elif put.key in (log.LEADER_KEY, log.HEARTBEAT_KEY):
             self.leader_seen_at = time.monotonic()

@@ -24,6 +24,9 @@ HEAD_KEY = LOG_PREFIX + b"head"
 CHECKPOINT_KEY = LOG_PREFIX + b"checkpoint"
 DELTA_PREFIX = LOG_PREFIX + b"delta/"
 PAGE_PREFIX = b"/costage/page/"
+DELTA_PART_PREFIX = b"/costage/part/"
+LARGE_DELTA_MARKER = b"\xff"
+"""Followed by the key prefix of its parts, this stands for a delta that exceeds one transaction."""
 CHALLENGER_KEY = b"/costage/challenger"
 COMMIT_LEASE_KEY = b"/costage/commit-lease"
 
@@ -96,6 +99,10 @@ class LogStatus(msgspec.Struct):
 
 def get_delta_key(sequence: int) -> bytes:
     return DELTA_PREFIX + b"%020d" % sequence
+
+
+def get_delta_part_prefix(sequence: int, epoch: int = 0) -> bytes:
+    return DELTA_PART_PREFIX + b"%020d/%020d/" % (sequence, epoch)
 
 
 def get_page_prefix(page_generation: int) -> bytes:
@@ -203,7 +210,13 @@ async def read_log_status(etcd: EtcdClient, timeout: float) -> LogStatus:
 
 async def read_entries(etcd: EtcdClient, status: LogStatus, after_sequence: int) -> list[bytes]:
     entries = await etcd.scan(get_delta_key(after_sequence + 1), get_prefix_end(DELTA_PREFIX), status.revision)
-    return [entry.value for entry in entries]
+    values = [entry.value for entry in entries]
+    for index, value in enumerate(values):
+        if value.startswith(LARGE_DELTA_MARKER + DELTA_PART_PREFIX):
+            prefix = value.removeprefix(LARGE_DELTA_MARKER)
+            parts = await etcd.scan(prefix, get_prefix_end(prefix), status.revision)
+            values[index] = b"".join(part.value for part in parts)
+    return values
 
 
 async def read_image(

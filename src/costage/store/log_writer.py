@@ -43,13 +43,14 @@ LEASE_DURATION = 2.2
 TAKEOVER_TIMEOUT = 2.5
 """How long a standby must see no heartbeat. It exceeds the lease by more than any difference of clock rates."""
 MAX_DELTA_SIZE = MAX_REQUEST_SIZE - 2**16
-"""The largest compressed delta. The margin holds the keys and conditions of its transaction."""
+"""The largest compressed delta in one transaction. The margin holds its keys and conditions."""
 COMMIT_LEASE_DURATION = 20
 """Of the etcd lease by which etcd refuses a late delta. Deltas share it while it ends before their deadlines."""
 
 _COMMIT_LEASE_INTERVAL = 4.0
 _MAX_PAGE_COUNT = 128 - MAX_FRAGMENT_COUNT  # etcd allows 128 operations in a transaction.
 _MAX_PAGE_BATCH_SIZE = 512 * 2**10
+_DELTA_PART_SIZE = 2 * 2**20
 _MAX_DELETED_GROUP_COUNT = 100
 _MAX_ETCD_PAGE_SIZE = MAX_DELTA_SIZE // 2
 _LARGE_PAGE_RETRY_INTERVAL = 30.0
@@ -61,6 +62,13 @@ class PageSegmentStore(Protocol):
     async def save_segment(self, segment: Segment) -> str: ...
     async def ensure_segment(self, segment_id: str) -> bytes: ...
     def retain_page_segments(self, segment_ids: Collection[str]) -> None: ...
+
+
+def _build_trim(end_sequence: int) -> list[Operation]:
+    return [
+        build_delete(log.DELTA_PREFIX, log.get_delta_key(end_sequence)),
+        build_delete(log.DELTA_PART_PREFIX, log.get_delta_part_prefix(end_sequence)),
+    ]
 
 
 class LogWriter:
@@ -218,13 +226,15 @@ class LogWriter:
         """
         delta = Delta(self.head.sequence + 1, self.epoch, now, changes)
         data = encode_value(log.LogEntry(self.head.digest, delta))
-        if len(data) > MAX_DELTA_SIZE:
-            # etcd would refuse every retry. This error makes the broker resign and discard the uncommitted changes.
-            raise ProtocolError(f"delta {delta.sequence} has {len(data)} bytes: the limit is {MAX_DELTA_SIZE}")
         decode_value(data, log.LogEntry)  # An undecodable delta would stop every follower, also after a restart.
         position = log.compute_position(delta, data)
         conditions = [*self._fences, compare_value(log.HEAD_KEY, encode_value(self.head))]
-        writes = build_large_write(log.get_delta_key(position.sequence), data)
+        value = data
+        if len(data) > MAX_DELTA_SIZE:
+            prefix, size = log.get_delta_part_prefix(delta.sequence, self.epoch), _DELTA_PART_SIZE
+            parts = {prefix + b"%020d" % offset: data[offset : offset + size] for offset in range(0, len(data), size)}
+            value, entries = log.LARGE_DELTA_MARKER + prefix, {**entries, **parts}
+        writes = build_large_write(log.get_delta_key(position.sequence), value)
         try:
             async with asyncio.timeout(deadline - time.monotonic() if deadline < math.inf else None):
                 if len(entries) < _MAX_PAGE_COUNT - 1 and len(data) + sum(map(len, entries.values())) <= MAX_DELTA_SIZE:
@@ -278,8 +288,7 @@ class LogWriter:
         Both stop at the previous checkpoint, so that a follower that is slightly behind need not reload.
         """
         previous_revision = self._checkpoint_revision
-        trim = build_delete(log.DELTA_PREFIX, log.get_delta_key(self._checkpoint.position.sequence + 1))
-        await self._write_pages(checkpoint, snapshot, [trim])
+        await self._write_pages(checkpoint, snapshot, _build_trim(self._checkpoint.position.sequence + 1))
         if previous_revision:
             with contextlib.suppress(UnavailableError):
                 await self._etcd.compact(previous_revision)
@@ -296,7 +305,7 @@ class LogWriter:
         position = Position(state.epoch, state.sequence, os.urandom(16))
         checkpoint, snapshot = self._logged.take_snapshot(is_full=True)
         operations = [
-            build_delete(log.DELTA_PREFIX, log.get_delta_key(position.sequence)),
+            *_build_trim(position.sequence),
             build_delete(log.PAGE_PREFIX, log.get_page_prefix(self.epoch)),
             build_put(log.HEAD_KEY, encode_value(position)),
         ]

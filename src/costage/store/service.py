@@ -214,6 +214,8 @@ class MemberLauncher:
             return MemberStatus(member.name, position, is_voting=True, is_serving=True, is_confirmed=True)
         if view is not None and not any(each.client_urls for each in view):
             return MemberStatus(member.name, None)
+        if view and status is None:
+            return MemberStatus(member.name, None, is_voting=True, is_confirmed=True, has_unknown_position=True)
         return cast(MemberStatus | None, status)
 
     async def _fetch_follower_positions(self) -> dict[ProcessConfig, Position]:

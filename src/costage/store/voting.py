@@ -34,6 +34,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """A serving member tells only what it has applied. Its log may also hold the next delta."""
     is_confirmed: bool = False
     """The disk is known to have everything that the member has acknowledged."""
+    has_unknown_position: bool = False
+    """Its launcher has become etcd, which answers no read before it has had a quorum."""
 
 
 def _read_positions(path: Path) -> list[Position]:
@@ -70,6 +72,11 @@ def explain_unsafe_vote(
 
     `others` are the other members that answer, and `follower_positions` are those of the agents and brokers that do.
     """
+    known = [member for member in others if not member.has_unknown_position]
+    # Raft itself is safe among confirmed disks, whatever their positions.
+    if len(known) < len(others) and all(member.is_confirmed for member in [own, *known] if member.position):
+        return ""
+    others = known
     positions = {member: member.position for member in [own, *others] if member.position is not None}
     latest = max(positions.values(), key=_get_order_key)
     if absent_count := len(config.etcd) - 1 - len(others):
