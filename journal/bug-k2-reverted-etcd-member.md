@@ -9,6 +9,8 @@ A lookup at the site that was behind said that they did not exist.
 
 **Fix.** After an outage or election of etcd, an agent asks its own site and a majority of the sites for their latest delta, and
 its lookups wait for that position. A new broker asks in the same way after its claim, and rewrites etcd from the latest peer.
+The test then showed that the dead member, whose log has forked, never caught up on its return. Its launcher now compares hashes
+while it waits, and replaces it.
 
 **Test.** `tests/cluster/test_old_disks.py`, which starts etcd on an old disk without its launcher.
 

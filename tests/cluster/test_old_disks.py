@@ -182,6 +182,8 @@ def test_member_that_is_reverted_with_its_memory_hides_and_loses_no_output(testb
         faults.restart_process("broker-east")
         faults.restart_process("agent-archive")
         testbed.run_function("east", check_outputs, paths)
+        faults.restart_process("etcd-archive")
+        wait_for_etcd_member(testbed, "archive")
     finally:
         member.kill()
         member.wait()

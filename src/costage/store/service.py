@@ -45,6 +45,7 @@ _QUORUM_TIMEOUT = 20.0
 _VOTE_RETRY_INTERVAL = 0.25
 _POLL_INTERVAL = 0.05
 _DISK_READ_INTERVAL = 5.0
+_COMPARISON_INTERVAL = 5.0
 _RESTART_DELAY = 8.0
 """Covers two checks by each other launcher, with the timeouts of their requests."""
 _PR_SET_PDEATHSIG = 1
@@ -358,8 +359,14 @@ class MemberLauncher:
             pass_fds=self.guard.writer_descriptors,
             preexec_fn=_exit_with_parent,
         )
+        compared_at = time.monotonic()
         try:
             while process.returncode is None:
+                # Raft never catches up if it has committed entries that the others, with a reverted member, have lost.
+                if time.monotonic() > compared_at + _COMPARISON_INTERVAL:
+                    if await check.compare_keys() is False:
+                        return False
+                    compared_at = time.monotonic()
                 with contextlib.suppress(UnavailableError):
                     # A learner refuses this write, and a voter answers once it has applied every earlier entry.
                     await self._run_operation(client_address, BARRIER)
