@@ -14,7 +14,8 @@ while it waits, and replaces it.
 
 **Test.** `tests/cluster/test_old_disks.py`, which starts etcd on an old disk without its launcher.
 
-**Cost.** One round trip in a failover, and up to 1.5 s if no majority of the sites answers.
+**Cost.** One round trip in a failover, and about 5 s if fewer than half of the sites answer. A single try on the open
+connections was not enough: TCP delayed them for longer than etcd needed for its election.
 
 **What no fix can cover.** Sites A and B commit a delta while C is cut off. A then fails, and every process of B is reverted. B and C
 are now bit for bit in a state that also arises if B was merely paused and A failed before that delta. In that case they must

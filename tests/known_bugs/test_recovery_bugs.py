@@ -16,8 +16,6 @@ from tests.known_bugs.support import (
     run_costage,
     run_script,
     save_output,
-    submit_script,
-    wait_for_job,
 )
 from tests.programs import pause_processes
 

@@ -13,7 +13,7 @@ from costage.store.etcd import EtcdClient, StatusReply, build_put
 from costage.store.follower import StateFollower
 from costage.store.log import CHALLENGER_KEY, Leader
 from costage.store.log_writer import TAKEOVER_TIMEOUT
-from costage.store.peers import STATUS_TIMEOUT
+from costage.store.peers import STATUS_TIMEOUT, collect_latest_statuses
 
 CHALLENGE_DELAY = 2.0
 """How long a standby must reach more agents than the leader before the leader resigns."""
@@ -60,7 +60,7 @@ class Election:
     async def find_peer_ahead(self) -> ProcessConfig | None:
         """Return the peer with the latest position, if that is later than this broker's."""
         # The quorum may have formed, with a reverted member, since the latest polls of `monitor_peer`.
-        statuses = await self._follower.peers.collect_site_statuses(self._broker.site)
+        statuses = await collect_latest_statuses(self._config, self._broker, self._follower.peers)
         latest_peer, latest_position = None, self._follower.logged.position
         for peer, status in (self._peer_statuses | statuses).items():
             if status and latest_position.precedes(status.position):

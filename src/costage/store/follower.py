@@ -32,7 +32,7 @@ from costage.store.etcd import CompactedError, KeyValue, connect_etcd, get_prefi
 from costage.store.log import LogGapError, LoggedState, LogStatus
 from costage.store.namespace import Namespace
 from costage.store.pages import PageSnapshot
-from costage.store.peers import STATUS_TIMEOUT, PeerClient, connect_peers
+from costage.store.peers import STATUS_TIMEOUT, PeerClient, collect_latest_statuses, connect_peers
 from costage.store.segment_store import SegmentStore
 
 STALENESS_TIMEOUT = 3.0
@@ -237,7 +237,7 @@ class StateFollower:
             )
             had_outage = time.monotonic() > self._etcd_check_ended_at + STALENESS_TIMEOUT
             if had_outage or self._peer_raft_term != self._lease_check.raft_term:
-                for status in (await self.peers.collect_site_statuses(self.process.site)).values():
+                for status in (await collect_latest_statuses(self._config, self.process, self.peers)).values():
                     if self._peer_position.precedes(status.position):
                         self._peer_position = status.position
                 self._peer_raft_term = self._lease_check.raft_term

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator, Sequence
 
 from costage.model.config import ClusterConfig, ProcessConfig
@@ -16,6 +17,9 @@ from costage.store.log import Checkpoint, Image
 
 STATUS_TIMEOUT = 1.5
 TRANSFER_TIMEOUT = 30.0
+_MAJORITY_TIMEOUT = 5.0
+_RETRY_INTERVAL = 0.1
+_RECONNECTION_DELAY = 0.3
 
 
 class PeerClient:
@@ -51,24 +55,30 @@ class PeerClient:
     async def collect_site_statuses(self, own_site: str) -> dict[ProcessConfig, PeerStatus]:
         """Like `collect_statuses`, but return once `own_site` and a majority of the sites have answered."""
 
-        async def ask_site(site: str) -> bool:
+        async def ask_site(site: str) -> None:
             peers = [peer for peer in self.peers if peer.site == site]
             replies = await asyncio.gather(*map(self.get_status, peers))
             statuses.update((peer, status) for peer, status in zip(peers, replies, strict=True) if status)
-            return any(replies) or site == own_site
+
+        def count_answering_sites() -> int:
+            return len({own_site, *(peer.site for peer in statuses)})
 
         statuses: dict[ProcessConfig, PeerStatus] = {}
-        tasks = {site: asyncio.create_task(ask_site(site)) for site in {own_site, *(peer.site for peer in self.peers)}}
-        try:
-            await tasks[own_site]
-            site_count = 0
-            for task in asyncio.as_completed(tasks.values()):
-                if 2 * (site_count := site_count + await task) > len(tasks):
-                    break
-        finally:
-            for pending in tasks.values():
-                pending.cancel()
-        return statuses
+        sites, deadline = {own_site, *(peer.site for peer in self.peers)}, time.monotonic() + _MAJORITY_TIMEOUT
+        while True:
+            tasks = {site: asyncio.create_task(ask_site(site)) for site in sites}
+            try:
+                await tasks[own_site]
+                for task in asyncio.as_completed(tasks.values()):
+                    await task
+                    if 2 * count_answering_sites() > len(sites):
+                        break
+            finally:
+                for pending in tasks.values():
+                    pending.cancel()
+            if 2 * count_answering_sites() >= len(sites) or time.monotonic() > deadline:
+                return statuses
+            await asyncio.sleep(_RETRY_INTERVAL)
 
     async def fetch_environments(self, peer: ProcessConfig) -> dict[bytes, bytes]:
         """Return the encrypted environments that `peer` sends before any failure, by etcd key."""
@@ -102,3 +112,13 @@ async def connect_peers(config: ClusterConfig, process: ProcessConfig | None = N
         yield PeerClient(client, peers)
     finally:
         await client.close()
+
+
+async def collect_latest_statuses(
+    config: ClusterConfig, process: ProcessConfig, peers: PeerClient
+) -> dict[ProcessConfig, PeerStatus]:
+    """Ask a majority of the sites. After a partition, TCP may delay the connections of `peers` for seconds."""
+    with contextlib.suppress(TimeoutError):
+        return await asyncio.wait_for(peers.collect_site_statuses(process.site), _RECONNECTION_DELAY)
+    async with connect_peers(config, process) as new_peers:
+        return await new_peers.collect_site_statuses(process.site)
