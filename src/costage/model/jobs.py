@@ -289,6 +289,8 @@ class JobStatus(Record, frozen=True):
     """The tasks that have appended to, or updated, another writer's output outside the job's directory."""
     appended_paths: tuple[str, ...] | None = ()
     """The first of those outputs. None, in an older record, counts as empty."""
+    coupled_paths: tuple[str, ...] = ()
+    """The first of the files of `coupled_tasks`."""
     removed_tasks: bytes = b""
     """The tasks that have lost an output to a removal or a rename from outside the job."""
     archived_output_size: int = 0

@@ -197,9 +197,13 @@ class Namespace:
         if self._may_be_outdated(files) or (missing_ids and is_stale):
             raise UnavailableError(f"cannot look up {len(files)} file ids: the catalog is loading")
         if missing_ids:
-            outputs = self.catalog.get_outputs(missing_ids)
-            files.update((output.file_id, output) for output in outputs if not self._is_in_state(output.path))
+            files.update((output.file_id, output) for output in self.find_outputs(missing_ids))
         return {file_id: _convert_to_info(file) for file_id, file in files.items() if file is not None}
+
+    def find_outputs(self, file_ids: Sequence[int]) -> list[Output]:
+        """Return those of the files that are outputs. The result may be short while the catalog is loading."""
+        outputs = [output for output in self.catalog.get_outputs(file_ids) if not self._is_in_state(output.path)]
+        return outputs + list(filter(None, map(self._outputs_by_id.get, file_ids)))
 
     def get_columns(self, file_ids: Sequence[int]) -> FileColumns:
         """Return the columns of `get_files`."""

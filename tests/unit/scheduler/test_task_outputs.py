@@ -349,6 +349,38 @@ def test_retry_after_a_restore_reruns_a_task_whose_output_was_removed_since_the_
     assert model.call(RetryJob("1"), USER).completed_task_count == 0
 
 
+@pytest.mark.parametrize(("name", "is_removed_first"), [("1/sums", False), ("1/sums", True), ("sums", True)])
+def test_finished_task_does_not_append_again_to_the_users_copy_of_a_shared_file(model, name, is_removed_first):
+    attempt = Attempt(model)
+    append_as_tasks(attempt, name, 0, 1)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    if is_removed_first:
+        call_as_user(attempt).call(RemoveOutput(f"{ROOT}/{name}"))
+    call_as_user(attempt).save_file(name, overwrite=True)
+    for _ in range(2):
+        model.call(RetryJob("1"), USER)
+        assert f"{name} has data of an earlier run of task 0," in model.wait_for_state(1, "failed").reason
+    call_as_user(attempt).call(RemoveOutput(f"{ROOT}/{name}"))
+    assert model.call(RetryJob("1"), USER).completed_task_count == 0
+    append_as_tasks(Attempt(model), name, 0, 1)
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_retry_reruns_all_tasks_after_the_rename_of_an_input(create_model, is_renamed):
+    writer = Attempt.__new__(Attempt)
+    writer.model, writer.identity = (model := create_model({"a": 2})), USER
+    paths = [writer.save_file(f"inputs/{index}").path for index in range(2)]
+    model.submit(f"{ROOT}/inputs", worker_count=2, runtime=1000)
+    attempt = Attempt(model)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    model.advance(1)
+    if is_renamed:
+        writer.call(RenameOutput(paths[0], f"{ROOT}/old", False))
+    assert model.call(RetryJob("1"), USER).completed_task_count == (0 if is_renamed else 1)
+
+
 def test_retry_ignores_removals_that_leave_the_result_whole(model):
     attempt = Attempt(model)
     attempt.save_file("1/0/result", task_index=0)

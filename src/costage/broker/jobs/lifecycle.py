@@ -12,7 +12,7 @@ from costage.broker.jobs.fair_share import FairShare
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause
 from costage.broker.jobs.runtimes import RuntimePredictor
-from costage.broker.storage.shared_files import reopen_shared_tasks
+from costage.broker.storage.shared_files import attribute_replaced_files, reopen_shared_tasks
 from costage.broker.tasks import merge_task_results
 from costage.model.jobs import (
     CACHE_CODE,
@@ -29,6 +29,7 @@ from costage.model.jobs import (
     find_stop_notice,
 )
 from costage.model.paths import get_job_output_directory
+from costage.model.segments import SegmentKind
 from costage.model.state import Change
 from costage.model.tasks import (
     assign_reruns,
@@ -122,6 +123,7 @@ class JobLifecycle:
     def requeue_job(self, job_id: int, reason: Reason, **fields: object) -> None:
         """Begin the next attempt, which runs only the unfinished tasks."""
         job, status = self._context.state.jobs[job_id], self._statuses[job_id]
+        attribute_replaced_files(self._context, job, status)
         reopened = reopen_shared_tasks(self._context.namespace, job, self._couple_restored_tasks(job, status))
         if reopened is not status:
             self._context.apply(status := reopened)
@@ -189,6 +191,9 @@ class JobLifecycle:
     def end_attempt(self, now: float, booking: Booking, state: JobState, reason: Reason) -> None:
         """Release a booking that has no workers any more, and requeue or end its job."""
         job, status = booking.job, self._statuses[booking.job.job_id]
+        if status.appended_paths or status.coupled_paths or job.submitted_at <= self._context.state.recovered_at:
+            # A requeue looks up outputs, and must not raise once the booking is gone.
+            self._context.namespace.require_segments(SegmentKind.OUTPUTS)
         self.release_booking(now, job.job_id)
         should_requeue = (
             (

@@ -23,7 +23,7 @@ from costage.broker.jobs.specs import (
     check_output_size,
     validate_spec,
 )
-from costage.broker.storage.shared_files import reopen_shared_tasks
+from costage.broker.storage.shared_files import attribute_replaced_files, reopen_shared_tasks
 from costage.broker.tape.catalog_changes import update_replaced_inputs
 from costage.model.errors import (
     AccessDeniedError,
@@ -290,6 +290,7 @@ class JobRequests:
             )
         self._check_queue_length(job.user)
         last_attempt = self._find_last_saving_attempt(job)
+        attribute_replaced_files(self._context, job, status)
         status = reopen_shared_tasks(self._context.namespace, job, reopen_tasks(job, status, status.removed_tasks))
         job, status = update_replaced_inputs(self._context.namespace, job, status)
         if request.exclude:

@@ -17,6 +17,7 @@ from costage.model.tasks import (
     count_tasks,
     decode_task_set,
     encode_task_set,
+    get_unfinished_tasks,
     reopen_coupled_tasks,
     subtract_task_set,
     unite_task_sets,
@@ -85,9 +86,13 @@ def _describe_superseded_data(path: str, tasks: bytes) -> str:
     return f"{path} has data of an earlier run of task {names}, which would count twice"
 
 
+def _add_path(paths: tuple[str, ...] | None, path: str) -> tuple[str, ...]:
+    return tuple(dict.fromkeys((*(paths or ()), path)))[:MAX_APPENDED_PATH_COUNT]
+
+
 def _record_appends(context: BrokerContext, job_id: int, path: str, tasks: bytes) -> None:
     status = context.state.job_statuses[job_id]
-    paths = tuple(dict.fromkeys((*(status.appended_paths or ()), path)))[:MAX_APPENDED_PATH_COUNT]
+    paths = _add_path(status.appended_paths, path)
     updated = replace(status, appending_tasks=unite_task_sets(status.appending_tasks, tasks), appended_paths=paths)
     if updated != status:
         context.apply(updated)
@@ -129,8 +134,10 @@ def record_shared_file(context: BrokerContext, output: Output, replaced: Output)
     if parse_job_output_path(output.path)[0] == output.job_id:
         runs = (*_list_runs(context.state, output), *_list_runs(context.state, replaced))
         tasks = _collect_tasks(runs, output.job_id)
-        if count_task_set(tasks) > 1 and subtract_task_set(tasks, status.coupled_tasks):
-            context.apply(replace(status, coupled_tasks=unite_task_sets(status.coupled_tasks, tasks)))
+        paths = _add_path(status.coupled_paths, output.path)
+        updated = replace(status, coupled_tasks=unite_task_sets(status.coupled_tasks, tasks), coupled_paths=paths)
+        if count_task_set(tasks) > 1 and updated != status:
+            context.apply(updated)
     elif (tasks := _collect_tasks(output.task_runs, output.job_id)) and _is_shared(output.task_runs, output.job_id):
         _record_appends(context, output.job_id, output.path, tasks)
 
@@ -151,6 +158,24 @@ def record_removed_results(context: BrokerContext, now: float, identity: Identit
             context.apply(replace(status, removed_tasks=tasks))
 
 
+def _list_shared_outputs(namespace: Namespace, status: JobStatus) -> list[tuple[Output, bytes]]:
+    """Return the outputs that now have the job's recorded paths, each with the tasks that may have written it."""
+    tasks_by_path = dict.fromkeys(status.appended_paths or (), status.appending_tasks)
+    tasks_by_path |= dict.fromkeys(status.coupled_paths, status.coupled_tasks)
+    return [(output, tasks) for path, tasks in tasks_by_path.items() if (output := namespace.get_output(path))]
+
+
+def attribute_replaced_files(context: BrokerContext, job: Job, status: JobStatus) -> None:
+    """Call this before any task is reopened: a user's replacement of a shared file may keep finished tasks' data."""
+    state, unfinished_tasks = context.state, get_unfinished_tasks(job, status)
+    for output, tasks in _list_shared_outputs(context.namespace, status):
+        runs, finished_tasks = _list_runs(state, output), subtract_task_set(tasks, unfinished_tasks)
+        finished_tasks = subtract_task_set(finished_tasks, encode_task_set(job.excluded_tasks))
+        if output.size and finished_tasks and not _collect_tasks(runs, job.job_id):
+            run = TaskRuns(job.job_id, status.attempt, finished_tasks, state.time)
+            context.apply(replace(output, task_runs=(*runs, run)))
+
+
 def reopen_shared_tasks(namespace: Namespace, job: Job, status: JobStatus) -> JobStatus:
     """Return `status` without the finished tasks that share an output with an unfinished one."""
     paths = status.appended_paths or ()
@@ -167,7 +192,7 @@ def reopen_shared_tasks(namespace: Namespace, job: Job, status: JobStatus) -> Jo
 def plan_append_undo(context: BrokerContext, job_id: int) -> tuple[list[Output], str | None]:
     """Return the shared outputs to move aside before the job's next attempt, and why that must not start, if so."""
     outputs, reason, state = [], None, context.state
-    for output in filter(None, map(context.namespace.get_output, state.job_statuses[job_id].appended_paths or ())):
+    for output, _ in _list_shared_outputs(context.namespace, state.job_statuses[job_id]):
         runs = _list_runs(state, output)
         if not (tasks := _find_superseded_tasks(state, runs, job_id)):
             continue

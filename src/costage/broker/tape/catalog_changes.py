@@ -82,7 +82,10 @@ def get_file_sizes(namespace: Namespace, file_ids: tuple[int, ...]) -> dict[int,
 def update_replaced_inputs(namespace: Namespace, job: Job, status: JobStatus) -> tuple[Job, JobStatus]:
     """Give a retried job the present version of each archive file. If one differs, all tasks must run again."""
     namespace.require_segments(SegmentKind.FILES)
-    if not (new_ids := namespace.catalog.find_replacement_ids(job.file_ids)):
+    namespace.require_segments(SegmentKind.OUTPUTS)
+    # Tasks also open inputs by path, and another output may have the former path of a renamed one.
+    is_renamed = any(output.renamed_at > (status.ended_at or 0.0) for output in namespace.find_outputs(job.file_ids))
+    if not ((new_ids := namespace.catalog.find_replacement_ids(job.file_ids)) or is_renamed):
         return job, status
     file_ids = tuple(new_ids.get(file_id, file_id) for file_id in job.file_ids)
     size_table = get_file_sizes(namespace, file_ids)
