@@ -22,7 +22,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | L9 | A program under `reserve()`, or behind a proxy, skips an HTTPS request that reached no gateway. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | |
 | T5-3 | One process has two appends to a file open, closes one and dies. The job completes without the other. | `test_unclosed_append_fails_its_job_after_another_append_of_its_process` |
 | K15 | A worker of `reserve()` reaches no agent until after the release. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_an_isolated_worker_has_failed` |
-| K10 | With `--output`, a data file that is named by its absolute path is edited after the submission. Tasks read the edit. | `test_data_file_with_an_absolute_path_is_read_as_submitted` |
 | K12 | An HTTP client's FIN is in transit at the commit. The change takes effect after the client has gone. | |
 | physicist 12 | A background process has the working directory `/` and no file of its job open. It is killed as a daemon, and the job completes. | |
 | physicist 15 | A program ignores a refused `O_RDWR` open of an existing file. The job completes. | |
@@ -34,7 +33,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R1-3 | The last program of a shell's redirection on the mount is a false condition. The whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | R1-4 | A writer on the mount adds bits to the mode that `stat` gave it. The whole output stays incomplete. | `test_output_is_complete_after_its_writer_has_added_mode_bits` |
 | T6-4 | `attempts-v1.sqlite` is corrupt. Its agent exits at each start until the file is deleted. | `test_agent_starts_with_a_corrupt_attempt_store` |
-| K26 | With `--output`, a script reads `../x`, or an output begins with a copied match's whole content. A correct job fails. | `test_script_reads_a_neighbor_of_the_submit_directory` |
 | K48 | A job is newer than the restored backup. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | control 16, K52 | Outputs or repairs need the space, or an idle cluster's caches are full of parts of waiting datasets. A last copy is evicted, and its readers wait for the end of the recall window. | |
 | K28 | A recall always fails with an unknown message before 16 KiB of data, or with any unknown REST error. The file is deferred until an operator acts. Several missing files of a remote archive are deferred until another is delivered. | |

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 import costage
-from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology
+from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 
 TIMEOUT = 90
 
@@ -118,3 +118,52 @@ def test_match_below_a_linked_directory_fails_the_task(testbed, tmp_path):
     command = ["sh", "-c", "sleep 0.1; echo 1 | tee plots/mass.txt > sum.txt"]
     status = testbed.run_function("east", lambda: submit_job(command, source, output="**/*.txt").wait(TIMEOUT))
     assert status.state == "failed" and "'plots/mass.txt'" in status.reason
+
+
+def test_data_file_with_an_absolute_path_is_read_as_submitted(testbed, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (source / "cuts").write_text("submitted")
+    (source / "log").write_text("a")
+    script = f"touch {tmp_path}/started; until test -e {tmp_path}/edited; do sleep 0.1; done; "
+    script += "sed s/^/cut=/ $0 > result.txt; printf b >> $1"
+
+    def run_job():
+        job = submit_job(["sh", "-ec", script, f"{source}/cuts", f"{source}/log"], source, workers=1)
+        wait_until((tmp_path / "started").exists, TIMEOUT)
+        (source / "cuts").write_text("edited")
+        (tmp_path / "edited").touch()
+        assert job.wait(TIMEOUT).reason_code == "input_changed"
+        return read_outputs(job.retry())
+
+    assert testbed.run_function("east", run_job) == {"0/result.txt": b"cut=submitted"}
+    assert (source / "log").read_text() == "abb"
+
+
+def test_queued_job_reads_the_submitted_data_and_appends_to_an_edited_log(testbed, tmp_path):
+    (tmp_path / "cuts").write_text("submitted")
+    (tmp_path / "log").write_text("a")
+
+    def run_jobs():
+        script = "until test -e queued; do sleep 0.1; done; echo edited > cuts; printf b >> log"
+        editor = submit_job(["sh", "-c", script], tmp_path, workers=1, output=())
+        script = f"cat {tmp_path}/cuts > result.txt; printf c >> {tmp_path}/log"
+        job = submit_job(["sh", "-c", script], tmp_path, after=editor)
+        (tmp_path / "queued").touch()
+        return read_outputs(job)
+
+    assert testbed.run_function("east", run_jobs) == dict.fromkeys(["0/result.txt", "1/result.txt"], b"submitted")
+    assert (tmp_path / "log").read_text() == "abcc"
+
+
+def test_script_reads_a_neighbor_of_the_submit_directory_but_cannot_create_one(testbed, tmp_path):
+    (source := tmp_path / "my analysis/source").mkdir(parents=True)
+    (tmp_path / "cuts").write_text("1")
+    (source.parent / "scale").write_text("2")
+    (source / "run.sh").write_text("cat ../../cuts ../scale > ../source/result.txt")
+
+    def run_jobs():
+        status = submit_job(["sh", "-c", "echo 1 | tee result.txt > ../lost"], source).wait(TIMEOUT)
+        assert status.reason_code == "output_failed" and "'../lost'" in status.reason
+        return read_outputs(submit_job(["sh", "run.sh"], source, workers=1, files_per_task=1))
+
+    assert testbed.run_function("east", run_jobs) == dict.fromkeys(["0/result.txt", "1/result.txt"], b"12")

@@ -215,3 +215,8 @@ def test_argument_names_the_original_only_if_it_leaves_the_directory(tmp_path, a
     assert (tmp_path / expected_name).read_text() == "text"
     command = ["sh", "-c", ". $COSTAGE_SUBMIT_DIRECTORY/../../setup.sh; true"]
     assert list(directory.translate_command(command)) == command
+
+
+@pytest.mark.parametrize("script", ["seq 2 > sum.txt", "seq 2 > new; mv new sum.txt", "rm sum.txt; seq 2 >> sum.txt"])
+def test_rewritten_output_may_begin_with_the_copied_content(run_task, script):
+    assert run_task("seq 1 > sum.txt", "*.txt", script)[0] == {"sum.txt": "1\n2\n"}

@@ -3,6 +3,7 @@
 import contextlib
 import glob
 import itertools
+import mmap
 import os
 import re
 import shutil
@@ -20,6 +21,8 @@ from costage.worker.inotify import IN_ACCESS, IN_MODIFY, IN_ONESHOT, Inotify
 from costage.worker.job_directory import Launch
 from costage.worker.linked_files import LinkedFiles
 from costage.worker.mount import MOUNT_PREFIX
+from costage.worker.named_files import NamedFiles
+from costage.worker.neighbors import Neighbors
 from costage.worker.outputs import is_output_name
 
 _OPTION_PREFIX = re.compile(r"[\w-]+=")
@@ -45,14 +48,55 @@ def _get_version(status: os.stat_result) -> tuple[int, ...]:
     return status.st_ino, status.st_mode, status.st_nlink, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
+def names_submit_directory(launch: Launch) -> bool:
+    """Return whether the command of a job with `--output` may have the absolute path of a copied data file."""
+    paths = [path for text in launch.command for path in (text, text.partition("=")[2], *_ABSOLUTE_PATH.findall(text))]
+    root = os.path.realpath(launch.working_directory)
+    return bool(launch.output_globs) and any(
+        os.path.isabs(path)
+        and os.path.isfile(path)
+        and Path(path).resolve().is_relative_to(root)
+        and not _is_code(Path(path))
+        for path in paths
+    )
+
+
+def _is_code(path: Path) -> bool:
+    return path.name.endswith(CODE_SUFFIXES) or bool(path.stat().st_mode & stat.S_IXUSR)
+
+
+class _TruncationProbe:
+    """Tells a rewrite from an append. A truncation discards even the privately modified pages of a mapping."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._status = path, path.stat()
+        with path.open("rb") as file:
+            self._mapping = mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_COPY)
+        self._mapping[0] = self._private_byte = self._mapping[0] ^ 1
+
+    def is_rewritten(self) -> bool:
+        if not (self._path.exists() and os.path.samestat(self._status, self._path.stat())):
+            return True
+        # An access beyond the end of the file would raise SIGBUS.
+        return not self._mapping.size() or self._mapping[0] != self._private_byte
+
+    def close(self) -> None:
+        self._mapping.close()
+
+
 class PrivateDirectory:
-    def __init__(self, path: Path, snapshot: DirectorySnapshot, submit_directory: str) -> None:
-        """Create the directory. Files are copied, since a task may rewrite any of them."""
-        self.path = path
+    def __init__(
+        self, root: Path, snapshot: DirectorySnapshot, submit_directory: str, command: Sequence[str] = ()
+    ) -> None:
+        """Create the copy at or below `root`. Files are copied, since a task may rewrite any of them."""
+        self.root = root
+        self.neighbors = Neighbors(submit_directory, snapshot, command)
+        self.path = path = root / self.neighbors.copy_name
         self._submit_directory = Path(submit_directory)
         self._entries = {os.fsdecode(entry.name): entry for entry in snapshot.entries}
         self._versions: dict[str, tuple[int, ...]] = {}
         self._read_names: set[str] = set()
+        self._rewritten_names: set[str] = set()
         self._directory_links: dict[str, str] = {}
         """By name, the target of each link to a directory of the copy that does not contain the link."""
         for name, entry in self._entries.items():
@@ -61,7 +105,8 @@ class PrivateDirectory:
                 is_directory = target in self._entries and stat.S_ISDIR(self._entries[target].mode)
                 if is_directory and not Path(name).is_relative_to(target):
                     self._directory_links[name] = target
-        path.mkdir()
+        path.mkdir(parents=True)
+        self.neighbors.create_links(root)
         self._root_version = _get_version(path.lstat())
         self._started_at = path.lstat().st_ctime_ns
         for name in self._entries:
@@ -79,15 +124,17 @@ class PrivateDirectory:
             os.utime(path, ns=(entry.modified_at, entry.modified_at))
         self._versions[name] = _get_version(path.lstat())
 
-    def move_directory(self, path: Path) -> None:
+    def move_directory(self, root: Path) -> None:
         """Assign the directory to the next task."""
-        self.path = self.path.rename(path)
-        self._started_at = path.lstat().st_ctime_ns
+        self.root = self.root.rename(root)
+        self.path = root / self.neighbors.copy_name
+        self._started_at = root.lstat().st_ctime_ns
 
     def restore_snapshot(self) -> None:
         """Undo every change that a task has made."""
         if _get_version(self.path.lstat()) != self._root_version:
             raise OSError(f"{self.path} was replaced, or has another mode")
+        self.neighbors.create_links(self.root)
         unchanged_names, prefixes = set(), [""]
         for prefix in prefixes:
             for child in list(os.scandir(self.path / prefix)):
@@ -129,13 +176,15 @@ class PrivateDirectory:
         names = [name for name, entry in self._entries.items() if stat.S_ISREG(entry.mode) and entry.data]
         self._read_names = {name for name in names if is_output_name(name, output_globs)}
         with contextlib.ExitStack() as stack:
-            inotify = None
+            inotify, probes = None, {}
             with contextlib.suppress(OSError):
                 for name in sorted(self._read_names):
                     inotify = inotify or stack.enter_context(contextlib.closing(Inotify(_FIRST_USE_MASK)))
+                    probes[name] = stack.enter_context(contextlib.closing(_TruncationProbe(self.path / name)))
                     inotify.add_watch(self.path / name)
                     self._read_names.remove(name)
             yield
+            self._rewritten_names = {name for name, probe in probes.items() if probe.is_rewritten()}
             events = inotify.read_events() if inotify else []
             self._read_names.update(str(path.relative_to(self.path)) for path, mask in events if mask & IN_ACCESS)
 
@@ -145,7 +194,8 @@ class PrivateDirectory:
                 continue
             with (self.path / name).open("rb") as file:
                 data = file.read(len(entry.data) + 1)
-            if data != entry.data and (data.startswith(entry.data) or name in self._read_names):
+            is_append = data.startswith(entry.data) and name not in self._rewritten_names
+            if data != entry.data and (is_append or name in self._read_names):
                 raise ShareError(
                     "output_failed",
                     f"the output {name!r} appends to or updates the file of that name in the submit directory, "
@@ -181,14 +231,17 @@ class PrivateDirectory:
         is_copied = name == "." or (name in self._entries and not stat.S_ISLNK(self._entries[name].mode))
         return self.path / name if is_copied else None
 
-    def _translate_code_path(self, text: str) -> str:
-        """The absolute path of a data file stays, because the command may write to it."""
-        copy = self._find_copy(text)
-        is_code = copy and copy.is_file() and (text.endswith(CODE_SUFFIXES) or copy.stat().st_mode & stat.S_IXUSR)
-        return str(copy) if is_code else text
+    def _translate_path(self, text: str, named_files: NamedFiles | None) -> str:
+        if not ((copy := self._find_copy(text)) and copy.is_file()):
+            return text
+        if text.endswith(CODE_SUFFIXES) or _is_code(copy):
+            return str(copy)
+        # An empty file is a log, a lock or a flag.
+        data = self._entries[str(copy.relative_to(self.path))].data
+        return named_files.choose_path(text, copy, data) if named_files and data else text
 
-    def translate_command(self, command: Sequence[str]) -> list[str]:
-        """Point absolute paths of code at its copy, and relative paths that leave the directory at the originals."""
+    def translate_command(self, command: Sequence[str], named_files: NamedFiles | None = None) -> list[str]:
+        """Point absolute paths at the submitted content, and paths that leave the directory at the originals."""
         arguments = []
         for argument in command:
             option = match[0] if (match := _OPTION_PREFIX.match(argument)) else ""
@@ -197,10 +250,10 @@ class PrivateDirectory:
             directory = self._submit_directory / value.rpartition("../")[0]
             if Path(os.path.normpath(value)).parts[:1] == ("..",) and os.path.isdir(directory):
                 value = str(self._submit_directory / value)
-            translated = self._translate_code_path(value)
+            translated = self._translate_path(value, named_files)
             # Inside other text, only a path that needs no quoting is safe.
             if translated == value and _ABSOLUTE_PATH.fullmatch(str(self.path)):
-                translated = _ABSOLUTE_PATH.sub(lambda path: self._translate_code_path(path[0]), value)
+                translated = _ABSOLUTE_PATH.sub(lambda path: self._translate_path(path[0], named_files), value)
             arguments.append(option + translated)
         return arguments
 
@@ -232,7 +285,7 @@ class PrivateDirectories:
                 directory = self._unused_directories.pop()
                 directory.move_directory(path)
                 return directory
-        return PrivateDirectory(path, self._snapshot, self._launch.working_directory)
+        return PrivateDirectory(path, self._snapshot, self._launch.working_directory, self._launch.command)
 
     def check_linked_files(self) -> contextlib.AbstractContextManager[None]:
         """Enter this around a task's commands, after `create_directory`."""
@@ -247,12 +300,12 @@ class PrivateDirectories:
             with contextlib.suppress(OSError, RecursionError), self._restore_lock:
                 directory.restore_snapshot()
                 return self._unused_directories.append(directory)
-        remove_tree(directory.path)
+        remove_tree(directory.root)
 
     def close(self) -> None:
         with self._lock:
             while self._unused_directories:
-                remove_tree(self._unused_directories.pop().path)
+                remove_tree(self._unused_directories.pop().root)
 
     def _load_snapshot(self) -> DirectorySnapshot:
         launch = self._launch

@@ -32,9 +32,10 @@ from costage.worker.first_reads import load_first_blocks
 from costage.worker.job_directory import LOSS_CODES, STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import MAX_MOUNT_RATE, UNMOUNT_TIMEOUT, Mount
+from costage.worker.named_files import NamedFiles
 from costage.worker.outputs import find_outputs, list_linked_outputs
 from costage.worker.overwrites import detect_overwrites
-from costage.worker.private_directory import PrivateDirectories, PrivateDirectory
+from costage.worker.private_directory import PrivateDirectories, PrivateDirectory, names_submit_directory
 from costage.worker.process_tree import kill_descendants
 from costage.worker.processes import ProcessSet
 from costage.worker.publication import preload_client, publish_outputs
@@ -71,7 +72,7 @@ class WorkerSupervisor:
         self._submit_tree = SubmitTree(launch.working_directory, str(directory.path.parent))
         self._write_records: WriteRecords | None = None
         create_tracer = None
-        if launch.task_count > 1 and launch.environment.get(TRACE_VARIABLE) != "0":
+        if (launch.task_count > 1 or names_submit_directory(launch)) and launch.environment.get(TRACE_VARIABLE) != "0":
             self._write_records = WriteRecords(directory.write_records_path, launch)
             create_tracer = functools.partial(WriteTracer, self._write_records, self._submit_tree)
         self._recorder = ProgressRecorder(directory.get_progress_path(rank))
@@ -317,12 +318,16 @@ class WorkerSupervisor:
             )
             return None
         private = self._private_directories.create_directory(self._directory.get_task_path(task.index, "work"))
-        commands = self._expand_commands(worker_index, task, private.translate_command(launch.command))
+        records = self._write_records
+        named_files = NamedFiles(lambda path: not records or records.has_record(path), launch.task_count)
+        commands = self._expand_commands(worker_index, task, private.translate_command(launch.command, named_files))
         checked_commands = detect_overwrites(commands, private.path, launch.output_globs, private.is_unchanged)
         with self._private_directories.check_linked_files(), private.record_reads(launch.output_globs):
             self._run_commands(
                 worker_index, task, checked_commands, private.path, private.translate_search_paths(self._environment)
             )
+        named_files.finish_task()
+        private.neighbors.check_links(private.root)
         return private
 
     def _expand_commands(self, worker_index: int, task: Share, command: Sequence[str]) -> list[list[str]]:
