@@ -6,10 +6,11 @@
 
 **Cause.** Only a process that had an output open after 30 s failed the task. Others were killed silently.
 
-**Fix.** Every remaining process fails the task, except `sleep` and a daemon without a file of the job.
+**Fix.** Every remaining process fails the task, except `sleep` and an idle daemon: one in `/` that has no file of the
+job, uses no CPU time, and listens on a socket, is `tail`, or forbids its inspection as `ssh-agent` does.
 
 **Test.** `tests/unit/test_background_processes.py`.
 
 **Cost.** A script that leaves a monitoring loop running now fails, and must end it.
 
-**Rejected or open.** A process in `/` that has no file of the job open is still taken for a daemon.
+**Failed attempt.** Taking every process in `/` without a file of the job for a daemon killed those that would write later.

@@ -23,7 +23,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | T5-3 | One process has two appends to a file open, closes one and dies. The job completes without the other. | `test_unclosed_append_fails_its_job_after_another_append_of_its_process` |
 | K15 | A worker of `reserve()` reaches no agent until after the release. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_an_isolated_worker_has_failed` |
 | K12 | An HTTP client's FIN is in transit at the commit. The change takes effect after the client has gone. | |
-| physicist 12 | A background process has the working directory `/` and no file of its job open. It is killed as a daemon, and the job completes. | |
 | physicist 15 | A program ignores a refused `O_RDWR` open of an existing file. The job completes. | |
 
 ## Failures and hangs

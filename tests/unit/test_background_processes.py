@@ -12,6 +12,9 @@ reaper.DESCENDANT_TIMEOUT = 0.5
 request = reaper.CommandRequest(["sh", "-c", sys.argv[1]], ".", dict(os.environ), "stdout", "stderr", False)
 processes.WorkerProcess().run_command(request)
 """
+SERVER = f"""{sys.executable} -c 'import os, socket, sys
+server = socket.socket(socket.AF_UNIX); server.bind(""); server.listen()
+os.mkdir(os.environ["OLDPWD"] + "/started"); exec(sys.argv[1])'"""
 WAIT_FOR_START = "until [ -e started ]; do sleep 0.05; done"
 
 
@@ -20,10 +23,12 @@ WAIT_FOR_START = "until [ -e started ]; do sleep 0.05; done"
     [
         ("(touch started; sleep 600; echo 1 > result)", True),
         ("(exec 3< costage-mount-0/input; cd /; touch $OLDPWD/started; sleep 600; :)", True),
-        ("(cd /; touch $OLDPWD/started; sleep 600; :)", False),
+        ("(cd /; touch $OLDPWD/started; sleep 600; :)", True),
+        (f"(cd /; export OLDPWD; exec {SERVER} 'while True: pass')", True),
+        (f"(cd /; export OLDPWD; exec {SERVER} 'server.accept()')", False),
         ("(touch started; exec sleep 600)", False),
     ],
-    ids=["analysis", "reader in the root directory", "daemon", "sleep"],
+    ids=["analysis", "reader in the root directory", "script in the root directory", "busy server", "daemon", "sleep"],
 )
 def test_background_process_without_an_open_output(tmp_path, script, is_killed_at_work):
     (tmp_path / "costage-mount-0").mkdir()

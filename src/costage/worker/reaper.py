@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import resource
 import selectors
 import signal
@@ -21,6 +22,7 @@ from costage.model.processes import (
     list_process_directory,
     read_process_file,
     read_process_link,
+    read_stat_fields,
 )
 from costage.worker.errors import ShareError
 from costage.worker.log import ErrorLog, OutputLog
@@ -180,15 +182,18 @@ class _RunningCommand:
             pass
 
     def wait_for_descendants(self, request: CommandRequest) -> None:
-        """Raise unless every descendant of a successful command ends by itself, or is an idle daemon or `sleep`."""
+        """Raise unless every descendant of a successful command ends by itself, or is an idle server or `sleep`."""
         self.wait_for_children(DRAIN_TIMEOUT)
         # The command has killed the earlier ones itself, as with `kill $!`.
         self._last_orphan_signal = 0
         private_directory = os.path.realpath(request.directory) if request.is_directory_private else None
         remaining_time = DESCENDANT_TIMEOUT
+        cpu_times: dict[int, int] = {}
         while self._has_children and not self._process.returncode:
             process_ids = [item for item in list_descendants(os.getpid()) if get_program_name(item) != "sleep"]
             writer_ids = [item for item in process_ids if _may_write(item, self._stdout_name, private_directory)]
+            previous_times, cpu_times = cpu_times, {item: _read_cpu_time(item) for item in process_ids}
+            writer_ids += [item for item in process_ids if cpu_times[item] != previous_times.get(item)]
             if not writer_ids and (remaining_time <= 0 or all(map(_is_daemon, process_ids))):
                 return
             if remaining_time <= 0:
@@ -210,20 +215,38 @@ def _is_daemon(process_id: int) -> bool:
     return read_process_link(process_id, "cwd") == "/"
 
 
+def _read_cpu_time(process_id: int) -> int:
+    """In clock ticks, with that of the children that it has reaped."""
+    fields = read_stat_fields(process_id)
+    return sum(int(fields.get(number, 0)) for number in range(14, 18))
+
+
+def _list_listening_sockets(process_id: int) -> set[str]:
+    """Return the targets that descriptors of the listening sockets have, in the process's network namespace."""
+    tcp_table = read_process_file(process_id, "net/tcp") + read_process_file(process_id, "net/tcp6")
+    inodes = [row[9] for row in map(bytes.split, tcp_table.splitlines()) if row[3] == b"0A"]
+    inodes += re.findall(
+        rb"^\w+: \w+ \w+ 00010000 \w+ \w+ +(\d+)", read_process_file(process_id, "net/unix"), re.MULTILINE
+    )
+    return {f"socket:[{inode.decode()}]" for inode in inodes}
+
+
 def _waits_for_mount(process_id: int) -> bool:
     return read_process_file(process_id, "wchan") == b"request_wait_answer"
 
 
 def _may_write(process_id: int, stdout_name: str, private_directory: str | None) -> bool:
-    """Any process may open an output later. Only a daemon that uses no file of the job is taken to be idle."""
+    """Any process may open an output later. Only a daemon that awaits requests, and has no file of the job, is idle."""
     # The link of a zombie is empty, and so is that of `ssh-agent`, which forbids its inspection.
-    if read_process_link(process_id, "cwd") not in ("/", ""):
-        return True
+    if (directory := read_process_link(process_id, "cwd")) != "/":
+        return bool(directory)
+    targets = set()
     for number in list_process_directory(process_id, "fd"):
-        target = read_process_link(process_id, f"fd/{number}")
+        targets.add(target := read_process_link(process_id, f"fd/{number}"))
         is_output = "/outputs/" in target or (private_directory and Path(target).is_relative_to(private_directory))
         if f"/{MOUNT_PREFIX}" in target or (
             (target == stdout_name or is_output) and is_write_descriptor(process_id, number)
         ):
             return True
-    return _waits_for_mount(process_id)
+    is_passive = get_program_name(process_id) == "tail" or targets & _list_listening_sockets(process_id)
+    return not is_passive or _waits_for_mount(process_id)
