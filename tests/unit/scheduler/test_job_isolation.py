@@ -10,8 +10,9 @@ from costage.broker.admission.booker import Booker
 from costage.broker.admission.rounds import PlanningRound
 from costage.broker.admission.supervisor import Replanner
 from costage.broker.jobs.bookings import BookingTable
+from costage.model.errors import UsageError
 from costage.model.records import RecallCompletion
-from costage.protocol.job_api import CancelJob
+from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
 from costage.testbed.topology import Server, Site, Tape
 
 
@@ -101,4 +102,15 @@ def test_removal_of_a_source_site_leaves_the_job_running(create_model, fields):
     model.advance(2)
     assert set(model.state.job_plans[job_id].remote_sources.values()) == {"west"}
     model.remove_site("west")
+    model.wait_for_state(job_id, "completed")
+
+
+def test_retry_of_a_job_at_a_removed_site_needs_another_site(create_model):
+    model = create_model({"a": 10})
+    job_id = model.submit("/data/a", site="west")
+    model.call(CancelJob(str(job_id)))
+    model.remove_site("west")
+    with pytest.raises(UsageError, match="retry it with --site"):
+        model.call(RetryJob(str(job_id)))
+    model.call(RetryJob(str(job_id), ResourceChanges(site="east")))
     model.wait_for_state(job_id, "completed")

@@ -407,6 +407,16 @@ def test_output_that_a_waiting_merge_selects_cannot_be_removed(model):
     attempt.call(RemoveOutput(result.path))
 
 
+@pytest.mark.parametrize("name", ["1/0/a.root", "skims/a.root"])
+def test_output_of_an_indirect_dependency_cannot_be_removed(model, name):
+    attempt = Attempt(model)
+    result = attempt.save_file(name)
+    merge_id = model.submit(f"{ROOT}/**/*.root", after=(str(model.submit("/data/a", after=("1",))),))
+    attempt.identity = USER
+    with pytest.raises(ConflictError, match=f"input of job {merge_id}"):
+        attempt.call(RemoveOutput(result.path))
+
+
 def test_retry_waits_for_the_workers_of_the_last_attempt(model):
     def call_broker(request):
         try:

@@ -37,6 +37,8 @@ def require_unread_outputs(context: BrokerContext, job: Job, status: JobStatus) 
 
 
 def change_resources(context: BrokerContext, job: Job, resources: ResourceChanges) -> Job:
+    if not resources.site and job.site not in (ANY_SITE, *(site.name for site in context.config.sites)):
+        raise UsageError(f"the site {job.site} of job {job.job_id} was removed from the cluster: retry it with --site")
     if not (changes := {name: value for name, value in asdict(resources).items() if value is not None}):
         return job
     validate_spec(spec := replace(job.spec, **changes))

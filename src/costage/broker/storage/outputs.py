@@ -17,7 +17,7 @@ from costage.model.errors import (
     VersionConflictError,
 )
 from costage.model.identity import ADMIN_USER, Identity
-from costage.model.jobs import JobState
+from costage.model.jobs import Job, JobState
 from costage.model.paths import (
     EARLIER_ATTEMPTS_NAME,
     OUTPUT_ROOT,
@@ -157,8 +157,8 @@ class OutputNames:
     def _require_unawaited(self, identity: Identity, outputs: list[Output]) -> None:
         """A job that waits for its dependencies has no files yet, and would take the rest for their whole result."""
         state = self._context.state
-        results = [(job_id, each.path) for each in outputs if (job_id := parse_job_output_path(each.path)[0])]
-        results = [(job_id, path) for job_id, path in results if job_id != identity.job_id]
+        results = [(parse_job_output_path(each.path)[0] or each.job_id, each.path) for each in outputs]
+        results = [(job_id, path) for job_id, path in results if job_id and job_id != identity.job_id]
         for job in state.jobs.values() if results else ():
             if job.file_ids or state.job_statuses[job.job_id].state.is_final:
                 continue
@@ -166,9 +166,22 @@ class OutputNames:
             patterns = [
                 path for name in names for path in (state.datasets[name].paths if name in state.datasets else [name])
             ]
-            for job_id, path in results:
-                if job_id in job.after_ids and any(may_select_path(pattern, path) for pattern in patterns):
-                    raise ConflictError(f"{path} is an input of job {job.job_id}, which runs after job {job_id}")
+            selected = {
+                job_id: path for job_id, path in results if any(may_select_path(each, path) for each in patterns)
+            }
+            for job_id in sorted(self._list_dependencies(job).intersection(selected)) if selected else ():
+                raise ConflictError(
+                    f"{selected[job_id]} is an input of job {job.job_id}, which runs after job {job_id}"
+                )
+
+    def _list_dependencies(self, job: Job) -> set[int]:
+        """Return the ids of the jobs that `job` runs after, directly or through others."""
+        job_ids, pending_ids = set(), set(job.after_ids)
+        while pending_ids:
+            job_ids.add(job_id := pending_ids.pop())
+            if found := self._context.namespace.find_job(job_id):
+                pending_ids |= set(found[0].after_ids) - job_ids
+        return job_ids
 
     def check_version(self, path: str, expected_content_id: int | None) -> None:
         if expected_content_id is not None:
