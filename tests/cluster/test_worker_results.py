@@ -190,6 +190,19 @@ def test_no_process_outlives_its_job(run_script, run_costage, tmp_path, end):
             os.kill(child_id, signal.SIGKILL)
 
 
+def test_agent_starts_with_a_corrupt_attempt_store_and_keeps_its_job(testbed, run_script, run_costage, tmp_path):
+    job_id = run_script("echo >> runs; until [ -e finish ]; do sleep 0.1; done", verb="submit").stdout.strip()
+    wait_until((tmp_path / "runs").exists)
+    testbed.faults.kill_process("agent-east")
+    for path in Path(testbed.get_process("agent-east").data_directory).glob("attempts-v1.sqlite*"):
+        with path.open("r+b") as file:
+            file.write(bytes(4096))
+    testbed.faults.restart_process("agent-east")
+    testbed.wait_until_ready()
+    (tmp_path / "finish").touch()
+    assert (run_costage("wait", job_id).returncode, (tmp_path / "runs").read_text()) == (0, "\n")
+
+
 def test_other_accounts_can_read_no_file_of_a_service(testbed):
     def list_readable_files(path):
         mode = path.lstat().st_mode

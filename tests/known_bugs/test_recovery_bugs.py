@@ -122,17 +122,3 @@ def test_reservation_does_not_complete_after_an_isolated_worker_has_failed(testb
         (tmp_path / "failed").touch()
         is_completed = holder.wait_for_result()
     check_promise(not is_completed, "the reservation ends without an error, although its worker's read failed")
-
-
-@mark_known_bug("T6-4")
-def test_agent_starts_with_a_corrupt_attempt_store(testbed):
-    testbed.faults.kill_process("agent-east")
-    for path in Path(testbed.get_process("agent-east").data_directory).glob("attempts-v1.sqlite*"):
-        with path.open("r+b") as file:
-            file.write(bytes(4096))
-    testbed.faults.restart_process("agent-east")
-    try:
-        wait_until(lambda: testbed.get_process("agent-east").state == "exited", 20)
-    except TimeoutError:
-        testbed.wait_until_ready()
-    check_promise(testbed.get_process("agent-east").state == "running", "agent-east exits at its start")
