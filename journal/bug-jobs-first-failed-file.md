@@ -6,11 +6,8 @@
 
 **Cause.** The reason was that of the first failure.
 
-**Fix.** It names up to ten of the files that have failed by then.
+**Fix.** A job with tasks first runs those that lack no file, and then names up to ten failed files.
 
-**Test.** `test_reason_names_all_files_that_cannot_be_recalled`.
+**Test.** `test_reason_names_all_files_that_cannot_be_recalled`, `test_failed_recall_stops_no_other_task`.
 
-**Cost.** None.
-
-**Rejected or open.** The first failure still ends a job with tasks, although its other tasks could run, so later
-failures need another retry.
+**Cost.** Such a job fails later. If another of its tasks has failed, it also waits 30 s for a possible save.

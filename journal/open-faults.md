@@ -37,7 +37,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | outside 9, 11 | Only one file is requested while a remote archive calls every file missing, or a door answers with a page that is not HTML. The intact file fails for a recall window. | |
 | outside 24 | The format version in a ledger's header is damaged. The mover refuses to start. | |
 | K21 | All control state is lost, or cells have moved since the backup, and there is no space for copies. The restore's search stays open. | |
-| K27 | A job with tasks has one corrupt tape file. It ends before its other tasks have run. | |
 | K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md), or at a restore. | |
 | T3-3 | A host is drained in a full cache, and no other site has space. The drain waits, with overfull servers. | |
 | storage 16 | Many repairs share a very slow link. None times out, but all finish late. | |
@@ -57,7 +56,7 @@ None has a test yet.
 | control 13 | A failover occurs while a requested file waits for cache space. Its recall is charged twice. |
 | outside 4 | A file comes online between a poll and its cancellation. It is released, and a later request reads it again. |
 | copies_lost | A restarted mover logs the first reads of its orders as `copies_lost`. One real second recall with that cause, in a random history, was not reproduced. |
-| K39 | Submission accepts `python missing.py`, `--memory 9TB`, and with `--after` a mistyped dataset. A refused job's copy of its directory counts against the quota. |
+| K39 | Submission accepts `--memory 9TB` at a site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
 | K42, K44 | A job on thousands of small cold files is told "now", and takes 26 s. A removed server's record stays. |
 
 ## Checks

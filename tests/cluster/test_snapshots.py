@@ -167,3 +167,20 @@ def test_script_reads_a_neighbor_of_the_submit_directory_but_cannot_create_one(t
         return read_outputs(submit_job(["sh", "run.sh"], source, workers=1, files_per_task=1))
 
     assert testbed.run_function("east", run_jobs) == dict.fromkeys(["0/result.txt", "1/result.txt"], b"12")
+
+
+def test_mistyped_submission_is_refused_and_leaves_no_copy(testbed, tmp_path):
+    (tmp_path / "table").write_bytes(os.urandom(100_000))
+
+    def submit_jobs():
+        dependency = submit_job(["sleep", str(TIMEOUT)], tmp_path)
+        expected_paths = {entry.path for entry in costage.Client().list_directory("/outputs/.snapshots/demo")}
+        (tmp_path / "table").write_bytes(os.urandom(100_000))
+        with pytest.raises(costage.UsageError, match="the script missing"):
+            submit_job([sys.executable, "missing.py"], tmp_path)
+        with pytest.raises(FileNotFoundError, match="/data/rum"):
+            costage.Client().submit("/data/rum", ["true"], output="a", directory=tmp_path, after=dependency)
+        dependency.cancel()
+        assert {entry.path for entry in costage.Client().list_directory("/outputs/.snapshots/demo")} == expected_paths
+
+    testbed.run_function("east", submit_jobs)

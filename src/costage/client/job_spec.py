@@ -119,12 +119,10 @@ def build_job_spec(
         return spec
     environment = _copy_environment(options.get("environment"))
     directory = _resolve_directory(options.get("directory") or ".")
-    return msgspec.structs.replace(
-        spec,
-        command=_check_command(command, directory, environment),
-        working_directory=directory,
-        environment=environment,
-    )
+    arguments = _check_command(command, directory, environment)
+    if spec.output_globs or not spec.after:  # A dependency may write the script into the submit directory.
+        _check_script(arguments, directory, environment)
+    return msgspec.structs.replace(spec, command=arguments, working_directory=directory, environment=environment)
 
 
 def build_resource_changes(options: RetryOptions) -> ResourceChanges:
@@ -219,6 +217,20 @@ def _check_python_source(source: str) -> None:
             f"{{{name}}} is both a placeholder and a field of an f-string: "
             f"write {{{{{name}}}}} for the Python variable, or rename that variable"
         )
+
+
+def _check_script(arguments: Sequence[str], directory: str, environment: dict[str, str]) -> None:
+    """Raise if an interpreter's first argument is a missing script. A shell also looks in PATH."""
+    if len(arguments) < 2 or not re.fullmatch(
+        r"python[\d.]*|(ba|da|z|k)?sh|Rscript|julia|perl", os.path.basename(arguments[0])
+    ):
+        return
+    if (script := arguments[1]).startswith(("-", "+")) or "{" in script:
+        return
+    if not any(
+        os.path.exists(os.path.join(directory, entry, script)) for entry in ["", *os.get_exec_path(environment)]
+    ):
+        raise UsageError(f"the script {script} does not exist (the working directory is {directory})")
 
 
 def _check_command(command: Sequence[PathArgument], directory: str, environment: dict[str, str]) -> tuple[str, ...]:

@@ -21,6 +21,7 @@ from costage.model.errors import PathNotFoundError, QuotaExceededError, UsageErr
 from costage.model.jobs import JobSpec
 from costage.model.paths import SNAPSHOT_ROOT, SNAPSHOT_VARIABLE
 from costage.model.units import format_size
+from costage.protocol.job_api import SubmitJob
 
 if TYPE_CHECKING:
     from costage.client.client import Client
@@ -215,6 +216,11 @@ def attach_snapshot(client: "Client", spec: JobSpec, *, is_dry_run: bool) -> Job
         try:
             client.stat(reference)
         except PathNotFoundError:
+            # The copy of a refused job would count against the quota.
+            trial = msgspec.structs.replace(spec, environment=spec.environment | {SNAPSHOT_VARIABLE: reference})
+            if not spec.name:  # A repetition must be exact. Otherwise the save reports a full quota, with its size.
+                trial = msgspec.structs.replace(trial, output_globs=())
+            client.session.call(SubmitJob(trial, client.session.site, is_dry_run=True))
             _save_snapshot(client, reference, data, spec.working_directory)
     return msgspec.structs.replace(spec, environment=spec.environment | {SNAPSHOT_VARIABLE: reference})
 

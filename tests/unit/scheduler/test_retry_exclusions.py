@@ -36,3 +36,14 @@ def test_reason_names_all_files_that_cannot_be_recalled(create_model):
         model.core.context.apply(FileFailure(file_id, f"{file.path} is corrupt", model.now))
     reason = model.wait_for_state(job_id, "failed").reason
     assert "/data/a/0001" in reason and "/data/a/0003" in reason
+
+
+@pytest.mark.parametrize(("file_id", "expected_count"), [(2, 19), (41, 0)], ids=["primary", "secondary"])
+def test_failed_recall_stops_no_other_task(create_model, file_id, expected_count):
+    model = create_model({"a": 40, "calibration": 2})
+    job_id = model.submit("/data/a", files_per_task=2, secondary=("/data/calibration",), time_limit=3600)
+    model.core.context.apply(FileFailure(file_id, "the file is corrupt", model.now))
+    model.advance(20)
+    model.restart_broker()
+    status = model.wait_for_state(job_id, "failed")
+    assert (status.reason_code, status.completed_task_count) == ("recall_failed", expected_count)

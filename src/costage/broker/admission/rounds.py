@@ -226,7 +226,7 @@ class PlanningRound:
             # An input that is an output may have been removed since it was loaded.
             is_complete = len(namespace.get_columns(file_ids).rows) == len(file_ids)
             job_input = job_input if is_complete else JobInput(job, namespace.get_columns(job.file_ids))
-        return self._lifecycle.find_input_failure(job_input)
+        return self._lifecycle.find_input_failure(self.timeline.now, job_input)
 
     def _plan_job(self, job_input: JobInput, urgency: int) -> None:
         now, job, lifecycle = self.timeline.now, job_input.job, self._lifecycle

@@ -80,7 +80,7 @@ class Booking:
     widths: dict[int, int] = field(default_factory=dict)
     """By grant version, the workers that the agent may hold because of it."""
     idle_since: float | None = None
-    """When its last task at a closed site exited."""
+    """When its last task at a closed site exited, or its last task whose files can be recalled."""
 
     @property
     def job(self) -> Job:
@@ -132,6 +132,15 @@ class BookingTable:
         self._index.pinned[job_input.file_ids] |= sources
 
     def find_needed_files(self, job_input: JobInput) -> Booleans:
+        """Return the unread files, without those of the tasks that lack a file whose recall has failed."""
+        is_unread, failures = self.find_unread_files(job_input), self._context.state.file_failures
+        if not (failures and job_input.job.spec.files_per_task) or len(is_unread) < len(job_input.job.file_ids):
+            return is_unread
+        has_failed = np.isin(job_input.file_ids, list(failures)) & (self._index.sealed[job_input.file_ids] == 0)
+        is_runnable = job_input.find_covered_tasks(~has_failed) & (job_input.sum_by_task(is_unread) > 0)
+        return job_input.expand_tasks(is_runnable) if has_failed.any() else is_unread
+
+    def find_unread_files(self, job_input: JobInput) -> Booleans:
         """The worker of a share may read any file of the dataset, but a task reads only its own."""
         job, status = job_input.job, self._context.state.job_statuses.get(job_input.job.job_id)
         if not (job.spec.files_per_task and status):

@@ -10,7 +10,8 @@ from costage.broker.cache.replica_index import ReplicaColumns
 from costage.model.errors import AccessDeniedError, JobRefusedError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobSpec
-from costage.model.paths import is_output_path
+from costage.model.paths import OUTPUT_ROOT, is_output_path
+from costage.model.patterns import may_select_path
 from costage.model.shares import PLACEHOLDER, list_placeholders
 from costage.model.tasks import split_tasks
 from costage.store.file_columns import FileColumns
@@ -40,6 +41,14 @@ def resolve_files(namespace: Namespace, identity: Identity, spec: JobSpec) -> Jo
     primary_ids = [file_id for file_id in file_ids if file_id not in secondary_ids] or file_ids
     file_ids = list(dict.fromkeys(primary_ids) | secondary_ids)
     return JobFiles(namespace.get_columns(file_ids), len(file_ids) - len(primary_ids))
+
+
+def check_archive_paths(namespace: Namespace, identity: Identity, spec: JobSpec) -> None:
+    """Raise for a mistyped path of a job that waits for others. They can create only outputs and dataset names."""
+    for dataset in (spec.dataset, spec.secondary):
+        roots = {path: path.split("/")[1] for path in dataset if path.startswith("/")}
+        if paths := [path for path, root in roots.items() if not may_select_path(f"/{root}", OUTPUT_ROOT)]:
+            namespace.resolve_columns(tuple(paths), identity)
 
 
 def check_access(namespace: Namespace, index: ReplicaColumns, identity: Identity, job: Job) -> None:

@@ -35,6 +35,7 @@ from costage.model.tasks import (
     assign_reruns,
     count_tasks,
     encode_task_set,
+    get_unfinished_tasks,
     list_unfinished_tasks,
     subtract_task_set,
 )
@@ -45,6 +46,7 @@ MAX_ATTEMPT_COUNT = 10
 """A revoked job is not requeued after this many attempts."""
 MAX_NOTICE_COUNT = 32
 _MAX_NAMED_FILE_COUNT = 10
+_LAST_SAVE_TIMEOUT = 30.0
 _NO_REASON = Reason("", "")
 
 
@@ -115,7 +117,7 @@ class JobLifecycle:
 
     def release_booking(self, now: float, job_id: int) -> None:
         job_input = self._bookings[job_id].proposal.job_input
-        is_retryable = self.table.find_needed_files(job_input) & bool(job_input.job.spec.files_per_task)
+        is_retryable = self.table.find_unread_files(job_input) & bool(job_input.job.spec.files_per_task)
         self._index.use_times[job_input.file_ids] = now + is_retryable * self._context.config.recall_window
         self.table.remove_booking(job_id)
         self.table.inputs.discard_input(job_id)
@@ -247,8 +249,22 @@ class JobLifecycle:
             state, reason = JobState.REVOKED, Reason(notice.reason_code, notice.reason)
         self.end_attempt(now, booking, state, reason)
 
-    def find_input_failure(self, job_input: JobInput) -> Reason | None:
-        """Return why the job's input can never be staged."""
+    def _may_finish_tasks(self, now: float, job_input: JobInput) -> bool:
+        job, booking = job_input.job, self._bookings.get(job_input.job.job_id)
+        if not job.spec.files_per_task:
+            return False
+        if self.table.find_needed_files(job_input).any():
+            return True
+        if not booking or booking.started_at is None:
+            return False
+        # A task that has exited but is unfinished has failed, or is still saving its outputs.
+        unfinished = get_unfinished_tasks(job, self._statuses[job.job_id])
+        booking.idle_since = booking.idle_since or now
+        may_be_saving = subtract_task_set(unfinished, booking.exited_tasks or b"") != unfinished
+        return may_be_saving and now < booking.idle_since + _LAST_SAVE_TIMEOUT
+
+    def find_input_failure(self, now: float, job_input: JobInput) -> Reason | None:
+        """Return why the job's input can never be staged, once the tasks that lack no file have run."""
         if missing_count := len(job_input.job.file_ids) - len(job_input.file_ids):
             return Reason("input_removed", f"{missing_count} of its input files were removed or overwritten")
         failures = (
@@ -256,9 +272,11 @@ class JobLifecycle:
             for file_id, failure in self._context.state.file_failures.items()
             if file_id in job_input.file_ids
             and not self._index.sealed[file_id]
-            and file_id in job_input.file_ids[self.table.find_needed_files(job_input)]
+            and file_id in job_input.file_ids[self.table.find_unread_files(job_input)]
         )
         if not (messages := list(itertools.islice(failures, _MAX_NAMED_FILE_COUNT + 1))):
+            return None
+        if self._may_finish_tasks(now, job_input):
             return None
         text = "; ".join(messages[:_MAX_NAMED_FILE_COUNT])
         text += "; further files have failed" * (len(messages) > _MAX_NAMED_FILE_COUNT)

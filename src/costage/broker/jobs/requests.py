@@ -8,7 +8,13 @@ from msgspec.structs import replace
 
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext, Handlers
-from costage.broker.jobs.datasets import can_stage_files, check_access, check_argument_size, resolve_files
+from costage.broker.jobs.datasets import (
+    can_stage_files,
+    check_access,
+    check_archive_paths,
+    check_argument_size,
+    resolve_files,
+)
 from costage.broker.jobs.dependencies import JobDependencies
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
@@ -175,7 +181,9 @@ class JobRequests:
         check_free_output_size(self._context, job)
         job, environment_entries = self._context.environment_cipher.detach_environment(job)
         job_input, assessment = None, Assessment(self.dependencies.find_wait_reason(job))
-        if not assessment.reason:
+        if assessment.reason:
+            check_archive_paths(self._context.namespace, identity, job.spec)
+        else:
             job_input = self._resolve_input(identity, job)
             job, assessment = job_input.job, self._assess_submission(now, job_input, request.is_dry_run)
         code, text = assessment.reason or ("", "")
@@ -305,7 +313,7 @@ class JobRequests:
             job_input = JobInput(job, self._context.namespace.get_columns(job.file_ids), indexes)
             if (
                 len(job_input.file_ids) == len(job.file_ids)
-                and self._lifecycle.table.find_needed_files(job_input).any()
+                and self._lifecycle.table.find_unread_files(job_input).any()
             ):
                 self._previewer.check_job(job_input)
         if self._state.jobs.get(job.job_id) is not job:
