@@ -1,5 +1,6 @@
 """Reservations are honored or revoked with a notice, and released in full, while other jobs run."""
 
+import json
 import os
 import sys
 import time
@@ -12,6 +13,7 @@ from costage.model.identity import Identity
 from costage.protocol.admin_api import GetClusterStatus
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
+from tests.programs import pause_processes
 
 FILE_SIZE = 8 * 10**6
 JOB_TIMEOUT = 90
@@ -238,3 +240,44 @@ def test_readers_use_a_returning_disk_copy_while_its_recall_is_held(testbed):
     wait_until(lambda: not testbed.call_agent("east", GetClusterStatus()).pending_recall_count)
     assert sum_tape_reads(testbed, [path]) == FILE_SIZE
     testbed.faults.repair_drive("drive-0")
+
+
+@pytest.mark.parametrize("is_isolated", [False, True], ids=["reaches another agent", "reaches no agent"])
+def test_reservation_completes_only_if_its_cut_off_worker_is_confirmed(testbed, tmp_path, is_isolated):
+    paths = archive_dataset(testbed, 2)
+
+    def hold_reservation():
+        try:
+            with costage.Client().reserve(paths, site="east", workers=1, rate="1MB/s", time="10m") as reservation:
+                (tmp_path / "options.json").write_text(json.dumps(reservation.storage_options))
+                (tmp_path / "reserved").touch()
+                wait_until((tmp_path / "ended").exists, JOB_TIMEOUT)
+        except costage.ReservationRevokedError:
+            return False
+        return True
+
+    def read_files():
+        client = costage.Client(**json.loads((tmp_path / "options.json").read_text()))
+        client.open(paths[0]).read()
+        (tmp_path / "started").touch()
+        wait_until((tmp_path / ("partitioned" if is_isolated else "released")).exists, JOB_TIMEOUT)
+        if is_isolated:
+            with pytest.raises(costage.ReservationRevokedError):
+                client.open(paths[1], timeout=JOB_TIMEOUT).read()
+
+    holder = testbed.start_function("east", hold_reservation)
+    wait_until((tmp_path / "reserved").exists, JOB_TIMEOUT)
+    worker = testbed.start_function("remote", read_files)
+    wait_until((tmp_path / "started").exists, JOB_TIMEOUT)
+    testbed.faults.partition_network("remote", () if is_isolated else "east")
+    try:
+        with pause_processes(testbed, testbed.list_processes("agent", "remote")):
+            (tmp_path / "partitioned").touch()
+            if is_isolated:
+                worker.wait_for_result()
+            (tmp_path / "ended").touch()
+            assert holder.wait_for_result() != is_isolated
+    finally:
+        (tmp_path / "released").touch()
+        testbed.faults.heal_network()
+    testbed.wait_until_ready()

@@ -92,33 +92,23 @@ def test_result_of_a_job_after_the_backup_stays_complete(testbed, tmp_path):
 
 
 @mark_known_bug("K15")
-def test_reservation_does_not_complete_after_an_isolated_worker_has_failed(testbed, tmp_path):
+def test_reservation_does_not_complete_after_a_worker_has_reached_no_agent(testbed, tmp_path):
     def hold_reservation():
-        try:
-            with costage.Client().reserve(DATASET, site="east", workers=1, rate="1MB/s", time="10m") as reservation:
-                (tmp_path / "options.json").write_text(json.dumps(reservation.storage_options))
-                (tmp_path / "reserved").touch()
-                wait_until((tmp_path / "failed").exists, TIMEOUT)
-        except costage.ReservationRevokedError:
-            return False
-        return True
+        reservation = costage.Client().reserve(DATASET, site="east", workers=1, rate="1MB/s", time="10m")
+        (tmp_path / "options.json").write_text(json.dumps(reservation.storage_options))
+        (tmp_path / "reserved").touch()
+        wait_until((tmp_path / "failed").exists, TIMEOUT)
+        return reservation.release().state
 
-    def read_files():
-        client = costage.Client(**json.loads((tmp_path / "options.json").read_text()))
-        client.open(DATASET[0]).read()
-        (tmp_path / "started").touch()
-        wait_until((tmp_path / "partitioned").exists, TIMEOUT)
-        with pytest.raises(costage.ReservationRevokedError):
-            client.open(DATASET[1], timeout=TIMEOUT).read()
+    def read_file():
+        with pytest.raises(costage.CostageTimeoutError):
+            costage.open(DATASET[0], timeout=1, **json.loads((tmp_path / "options.json").read_text())).read()
 
     holder = testbed.start_function("east", hold_reservation)
     wait_until((tmp_path / "reserved").exists, TIMEOUT)
-    worker = testbed.start_function("west", read_files)
-    wait_until((tmp_path / "started").exists, TIMEOUT)
     testbed.faults.partition_network("west")
     with pause_processes(testbed, testbed.list_processes("agent", "west")):
-        (tmp_path / "partitioned").touch()
-        worker.wait_for_result()
+        testbed.run_function("west", read_file)
         (tmp_path / "failed").touch()
-        is_completed = holder.wait_for_result()
-    check_promise(not is_completed, "the reservation ends without an error, although its worker's read failed")
+        state = holder.wait_for_result()
+    check_promise(state != "completed", "the reservation completes, although its worker's read failed")

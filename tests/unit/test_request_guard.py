@@ -22,7 +22,7 @@ UNGUARDED_REQUESTS = {
     "changes nothing": {
         *("CheckOutputName", "GetPeerStatus", "GetSiteTelemetry", "IssueJobToken", "ListDirectory"),
         *("ReadLogs", "ReadSegment", "ReadSnapshot", "ReadSpoolBlock", "GetCatalogVersion", "StatPath"),
-        *("GetHealth", "GetLastFailure", "ListLeases", "ReadEnvironments"),
+        *("ConfirmReaders", "GetHealth", "GetLastFailure", "ListLeases", "ReadEnvironments"),
     },
     "changes the state only through a ChangeRequest": {"LocateFiles", "OpenUpload"},
     "stores data that counts only once a ChangeRequest names it": {"WriteSegment"},

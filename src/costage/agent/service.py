@@ -93,6 +93,7 @@ class AgentService:
             self._leases,
         )
         uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
+        self._job_requests = SiteJobRequests(self._jobs, follower)
         gate = AttemptGate(follower, self._jobs, self._handle_request)
         self._meter = SiteMeter(
             config, process, self._reconciler, self._jobs.job_rates, lambda: self._follower.is_etcd_reachable
@@ -102,7 +103,7 @@ class AgentService:
         self._handlers: dict[type, RequestHandler] = {
             **dict.fromkeys(_list_broker_requests(), lambda identity, request: self._forward_request(request)),
             **follower.handlers,
-            **SiteJobRequests(self._jobs, follower).handlers,
+            **self._job_requests.handlers,
             job_api.GetJob: self._get_job,
             job_api.ReleaseReservation: self._release_reservation,
             AllocateSendRates: self._storage.allocate_send_rates,
@@ -141,6 +142,10 @@ class AgentService:
     async def _release_reservation(self, identity: Identity, request: job_api.ReleaseReservation) -> job_api.JobView:
         """A release must not overtake a worker's report, or a revoked reservation would end as completed."""
         status = await self._forward_request(job_api.GetJob(request.job))
+        if status.kind is JobKind.RESERVE and status.state is JobState.RUNNING:
+            identity.require_jobs("cancel", status.user)
+            if not await self._job_requests.confirm_readers(status.id):
+                return status
         if self._jobs.tracker.has_uncommitted_end(status.id):
             return await self._forward_request(job_api.GetJob(request.job, FORWARD_TIMEOUT, JobState.RUNNING))
         return await self._forward_request(request)

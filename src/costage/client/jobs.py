@@ -203,7 +203,10 @@ class Reservation(Job):
     def release(self) -> JobView:
         """End the reservation. Waits for the agent of its site, until that counts as lost."""
         try:
-            return self._release_at_site(self._session.config.server_lost_timeout)
+            # It keeps running while that agent waits for a silent worker.
+            while (status := self._release_at_site(self._session.config.server_lost_timeout)).state == JobState.RUNNING:
+                time.sleep(_RETRY_POLL_INTERVAL)
+            return status
         except UnavailableError:
             return self._update_status(ReleaseReservation(str(self.id)))
 

@@ -6,6 +6,7 @@ under `reserve()`, a process runs the same meter on its own counters, which cont
 
 import contextlib
 import copy
+import functools
 import logging
 import os
 import threading
@@ -111,7 +112,10 @@ class ReservationMonitor:
             self._apply_reservation(reservation)
         _start_repeating(self._update_counters, "costage-counters", UPDATE_INTERVAL)
         # A launched worker knows its reservation, so its first read need not compete with this call.
-        _start_repeating(self._watch_reservation, "costage-reservation", _FIRST_WATCH_DELAY * self._is_supervised)
+        end_watch = functools.partial(_end_watch, self._session, self._reader_id)
+        _start_repeating(
+            self._watch_reservation, "costage-reservation", _FIRST_WATCH_DELAY * self._is_supervised, end_watch
+        )
 
     def start_mount_heartbeat(self) -> None:
         """Let the supervisor see when this process, the job's mount, stops running."""
@@ -275,6 +279,8 @@ class ReservationMonitor:
             self._error = ReservationRevokedError(f"job {self._session.job_id} is revoked: {stop_notice.reason}")
 
     def _watch_reservation(self) -> float:
+        if last_report := self._last_report:
+            last_report[0].join()  # At a release, a new watch request confirms that no report is pending.
         # A supervisor reports the bytes of its workers.
         read_size = None if self._is_supervised else self._read_size
         try:
@@ -318,14 +324,25 @@ class ReservationMonitor:
                 return _logger.warning("costage: an agent refused %s: %s", type(request).__name__, error)
 
 
-def _start_repeating(method: Callable[[], float], name: str, first_delay: float) -> None:
+def _end_watch(session: Session, reader_id: int) -> None:
+    with contextlib.suppress(CostageError):
+        session.call(WatchReservation(reader_id=reader_id, is_last=True))
+
+
+def _start_repeating(
+    method: Callable[[], float], name: str, first_delay: float, on_collection: Callable[[], None] = lambda: None
+) -> None:
     """Call `method` after each delay that it returns, until that is negative or its object has no other reference."""
     reference = weakref.WeakMethod(method)
+
+    def end_calls() -> float:
+        on_collection()
+        return -1.0
 
     def repeat_calls(delay: float) -> None:
         while delay >= 0:
             time.sleep(delay)
-            delay = (reference() or (lambda: -1.0))()
+            delay = (reference() or end_calls)()
 
     threading.Thread(target=repeat_calls, args=(first_delay,), name=name, daemon=True).start()
 

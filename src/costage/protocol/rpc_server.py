@@ -26,6 +26,7 @@ RequestHandler = Callable[[Identity, Any], Awaitable[Any]]
 
 current_token: ContextVar[str] = ContextVar("token")
 """The caller's token, for forwarding the request being handled."""
+current_transport: ContextVar[asyncio.BaseTransport | None] = ContextVar("transport", default=None)
 
 _logger = logging.getLogger(__name__)
 _HTTP_STATUSES: dict[type, int] = {
@@ -103,6 +104,7 @@ class RpcServer:
                 raise errors.UnavailableError(f"the request body was incomplete after {BODY_TIMEOUT:g} s") from None
 
         async def handle_request() -> Any:
+            current_transport.set(http_request.transport)
             token = parse_bearer_header(http_request.headers.get("Authorization"))
             identity, request_type = self._admit_request(http_request.path, token, http_request.content_length)
             return await self._dispatch_request(identity, rpc_base.decode_message(await read_body(), request_type))

@@ -35,6 +35,21 @@ class WatchReservation(Request[Reservation], frozen=True):
     """Random for each process."""
     read_size: int | None = None
     """The bytes that the process has read so far, for the status page; None if its supervisor reports them."""
+    is_last: bool = False
+    """The process no longer uses the token, but keeps its connection."""
+
+
+class ReaderState(msgspec.Struct, frozen=True):
+    reader_id: int
+    watched_at: float
+    is_confirmed: bool
+    """The process has no unreported failure."""
+
+
+class ConfirmReaders(Request[list[ReaderState]], frozen=True):
+    """Sent by the agent that releases a reservation, with a service token."""
+
+    job_id: int
 
 
 class ReportNotice(Request[None], frozen=True):

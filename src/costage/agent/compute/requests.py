@@ -1,22 +1,26 @@
 """The handlers of workers' requests and of log reads."""
 
 import asyncio
+import time
 
 from costage.agent.compute.directories import add_gateway_names
 from costage.agent.compute.logs import read_logs
 from costage.agent.compute.runner import JobRunner
 from costage.agent.compute.tracker import has_valid_rate
 from costage.agent.lookups import PEER_TIMEOUT
+from costage.agent.readers import RENEWAL_TIMEOUT, ReservationReaders
 from costage.agent.wakeups import compute_poll_deadline
-from costage.model.errors import AccessDeniedError, JobNotFoundError, UsageError
+from costage.model.errors import AccessDeniedError, CostageError, JobNotFoundError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.model.tasks import find_counted_attempts
 from costage.protocol.job_api import Logs, ReadLogs
-from costage.protocol.rpc_server import RequestHandler, current_token
+from costage.protocol.rpc_server import RequestHandler, current_token, current_transport
 from costage.protocol.tokens import get_token_expiry
 from costage.protocol.worker_api import (
+    ConfirmReaders,
     IssueJobToken,
+    ReaderState,
     ReportGatewayUse,
     ReportNotice,
     ReportReadFailure,
@@ -26,6 +30,9 @@ from costage.protocol.worker_api import (
 from costage.store.follower import StateFollower
 
 LOG_POLL_INTERVAL = 0.1
+CONFIRMATION_TIMEOUT = 20.0
+"""It covers a watch request that times out, and its repetition at another agent."""
+_CONFIRMATION_POLL_INTERVAL = 0.02
 
 
 class SiteJobRequests:
@@ -34,8 +41,10 @@ class SiteJobRequests:
         self._reservations = runner.reservations
         self._follower = follower
         self._state = follower.state
+        self._readers = ReservationReaders(follower.state)
         self.handlers: dict[type, RequestHandler] = {
             WatchReservation: self._watch_reservation,
+            ConfirmReaders: self._list_readers,
             ReportNotice: self._report_notice,
             ReportReadFailure: self._report_read_failure,
             ReportGatewayUse: self._report_gateway_use,
@@ -68,10 +77,55 @@ class SiteJobRequests:
     async def _watch_reservation(self, identity: Identity, request: WatchReservation) -> Reservation:
         deadline = compute_poll_deadline(request.wait_seconds)
         job = await self._get_worker_job(identity)
+        watch, release_times = None, self._readers.release_times
+        if job.spec.kind is JobKind.RESERVE and job.job_id in self._state.job_plans:
+            transport = None if request.is_last else current_transport.get()
+            watch = self._readers.record_watch(job.job_id, request.reader_id, transport)
         while (reservation := self._reservations.build_reservation(job)).version == request.known_version:
+            if watch and watch.received_at <= release_times.get(job.job_id, 0):
+                break
             if not await self._reservations.wakeups.wait_for_keys([job.job_id], deadline):
                 break
+        if watch:
+            asyncio.get_running_loop().call_later(RENEWAL_TIMEOUT, watch.expire_renewal)
         return reservation
+
+    async def _list_readers(self, identity: Identity, request: ConfirmReaders) -> list[ReaderState]:
+        identity.require_admin()
+        self._reservations.wakeups.notify_key(job_id := request.job_id)
+        is_running = job_id in self._state.job_plans and not self._runner.tracker.has_uncommitted_end(job_id)
+        return self._readers.list_readers(job_id) if is_running else []
+
+    async def _count_unconfirmed_readers(self, job_id: int) -> int:
+        async def fetch_readers(address: str) -> list[ReaderState]:
+            try:
+                return await self._follower.peers.client.call(address, ConfirmReaders(job_id), timeout=PEER_TIMEOUT)
+            except CostageError:
+                return []
+
+        deadline = time.monotonic() + PEER_TIMEOUT
+        self._reservations.wakeups.notify_key(job_id)
+        while not all(reader.is_confirmed for reader in self._readers.list_readers(job_id)):
+            if time.monotonic() > deadline:
+                # A process may have moved to another agent.
+                addresses = (agent.address for agent in self._runner.config.agents if agent.site != self._runner.site)
+                replies = [*await asyncio.gather(*map(fetch_readers, addresses)), self._readers.list_readers(job_id)]
+                readers = sorted((reader for reply in replies for reader in reply), key=lambda each: each.watched_at)
+                return sum({reader.reader_id: not reader.is_confirmed for reader in readers}.values())
+            await asyncio.sleep(_CONFIRMATION_POLL_INTERVAL)
+        return 0
+
+    async def confirm_readers(self, job_id: int) -> bool:
+        """Fail a reservation if a process of it stays silent. Until that is decided, return False."""
+        tracker = self._runner.tracker
+        if tracker.has_uncommitted_end(job_id) or not (count := await self._count_unconfirmed_readers(job_id)):
+            return True
+        if time.time() < self._readers.release_times[job_id] + CONFIRMATION_TIMEOUT:
+            return False
+        message = f"{count} worker processes of job {job_id} are unreachable, and may have failed to read"
+        tracker.handle_read_failure(job_id, None, message)
+        await self._runner.apply_effects()
+        return True
 
     async def _report_notice(self, identity: Identity, request: ReportNotice) -> None:
         job, notice = await self._get_worker_job(identity), request.notice
