@@ -226,6 +226,8 @@ class WorkerSupervisor:
             with self._record_failure(task):
                 with self._check_gateways(worker.index, task.index):
                     private_directory = self._run_task(worker.index, task, next_task)
+                if self._write_records:
+                    TaskWrites(self._write_records, self._submit_tree, task.index).check_contents()
                 if private_directory and self._queue:
                     globs = self._launch.output_globs
                     paths = list_linked_outputs(private_directory.path, globs, private_directory.is_unchanged)
@@ -373,8 +375,6 @@ class WorkerSupervisor:
                 self._check_outcome(0, incident_path)  # The mount of a stopped job may never answer.
                 self._mounts[worker_index].require_reply()
             self._check_outcome(exit_status, incident_path)
-        if self._write_records:
-            TaskWrites(self._write_records, self._submit_tree, task.index).check_contents()
 
     def _check_outcome(self, exit_status: int, incident_path: Path) -> None:
         """Raise unless the command read all that it asked for and succeeded."""
