@@ -6,10 +6,11 @@
 
 **Cause.** A task had one marker for each path, and any complete save removed it.
 
-**Fix.** Each process has its own marker. Only a whole replacement or a removal clears those of others.
+**Fix.** Each open file has its own marker. Only a whole replacement or a removal clears those of others.
 
-**Test.** `test_only_a_replacement_makes_up_for_a_killed_appender`.
+**Test.** `test_only_a_replacement_makes_up_for_a_killed_appender`,
+`test_unclosed_append_fails_its_job_after_another_append_of_its_process`.
 
 **Cost.** A replacement lists the markers of the job's open outputs.
 
-**Rejected or open.** Two files of one process still share a marker.
+**Failed attempt.** One marker for each process missed two files of one process.

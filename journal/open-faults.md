@@ -20,7 +20,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | T4-3 | An output's blocks are on servers that are late for a restore. Listings and datasets omit it. | `test_listing_after_a_restore_does_not_omit_an_output_of_late_servers` |
 | K6 | All control state is lost, and the backup has an output that was removed over 7 days ago. It is listed, and its reads wait. | `test_removal_with_expired_markers_survives_the_loss_of_all_control_state` |
 | L9 | A program under `reserve()`, or behind a proxy, skips an HTTPS request that reached no gateway. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | |
-| T5-3 | One process has two appends to a file open, closes one and dies. The job completes without the other. | `test_unclosed_append_fails_its_job_after_another_append_of_its_process` |
 | K15 | A worker of `reserve()` fails, and has never reached the agent of the reservation's site, or that agent restarts or is lost. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
 | K12 | An HTTP client's FIN is in transit at the commit. The change takes effect after the client has gone. | |
 | physicist 15 | A program ignores a refused `O_RDWR` open of an existing file. The job completes. | |

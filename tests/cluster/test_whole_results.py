@@ -545,6 +545,15 @@ def test_only_a_replacement_makes_up_for_a_killed_appender(testbed, tmp_path, mo
     testbed.run_function("east", run_job)
 
 
+def test_unclosed_append_fails_its_job_after_another_append_of_its_process(testbed, tmp_path):
+    program = OPEN_OUTPUT.replace("wb", "ab") + "second = costage.open(file.name, 'ab'); "
+    program += "file.write(b'1'); second.write(b'2'); second.close(); os._exit(0)"
+    status = testbed.run_function(
+        "east", lambda: submit_command([sys.executable, "-c", program], tmp_path).wait(TIMEOUT)
+    )
+    assert (status.state, status.reason_code) == ("failed", "output_failed")
+
+
 def test_precondition_without_an_etag_permits_no_overwrite_of_another_tasks_output(testbed, tmp_path):
     def run_job():
         send_put = SEND_HTTP.replace("dict(Destination=text)", 'dict([("If-Match", "*")] * int(text))')

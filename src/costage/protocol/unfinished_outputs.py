@@ -23,17 +23,19 @@ def _get_writer_id(process_id: int) -> str:
     return f"{process_id}-{os.urandom(8).hex()}"
 
 
-def _get_marker_path(path: str, task_index: int | None) -> Path:
+def _get_marker_path(path: str, task_index: int | None, marker_id: str = "") -> Path:
     """Raise KeyError in a process that has no supervisor."""
     directory = Path(os.environ[INCIDENT_FILE_VARIABLE]).with_name(_DIRECTORY_NAME)
-    return directory / f"{task_index}-{hashlib.sha256(path.encode()).hexdigest()}.{_get_writer_id(os.getpid())}"
+    name = f"{task_index}-{hashlib.sha256(path.encode()).hexdigest()}.{_get_writer_id(os.getpid())}-{marker_id}"
+    return directory / name
 
 
-def mark_output(path: str, task_index: int | None) -> None:
+def mark_output(path: str, task_index: int | None, marker_id: str = "") -> None:
+    """`marker_id` tells apart the writers of one process."""
     if INCIDENT_FILE_VARIABLE not in os.environ:
         return
     try:
-        marker_path = _get_marker_path(path, task_index)
+        marker_path = _get_marker_path(path, task_index, marker_id)
         marker_path.parent.mkdir(exist_ok=True)
         marker_path.write_text(path, encoding="utf-8")
     except OSError as error:
@@ -62,10 +64,10 @@ def mark_until_saved(path: str, task_index: int | None) -> Iterator[None]:
     unmark_output(path, task_index)
 
 
-def remove_own_marker(path: str, task_index: int | None) -> None:
-    """Call it when this process has saved or discarded its changes, which makes up for no other writer's."""
+def remove_own_marker(path: str, task_index: int | None, marker_id: str = "") -> None:
+    """Call it when a writer has saved or discarded its changes, which makes up for no other writer's."""
     with contextlib.suppress(KeyError, OSError):
-        _get_marker_path(path, task_index).unlink()
+        _get_marker_path(path, task_index, marker_id).unlink()
 
 
 def unmark_output(path: str, task_index: int | None) -> None:

@@ -34,6 +34,7 @@ class OutputFile(io.BufferedIOBase):
     def __init__(self, uploader: UpdateUploader, mode: str) -> None:
         self._spool = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
         self._uploader = uploader
+        uploader.marker_id = os.urandom(8).hex()
         self.name = uploader.path
         self.mode = mode
         self._is_marked = False
@@ -82,7 +83,7 @@ class OutputFile(io.BufferedIOBase):
     def _mark_unsaved(self) -> None:
         if not self._is_marked and not self.closed:
             self._is_marked = True
-            mark_output(self.name, self._uploader.marker_index)
+            mark_output(self.name, self._uploader.marker_index, self._uploader.marker_id)
 
     def _modify_spool(self, operation: Callable[[Any], int], argument: Any) -> int:
         self._mark_unsaved()
@@ -130,15 +131,15 @@ class OutputFile(io.BufferedIOBase):
         self._spool.flush()
         try:
             self._uploader.save_file(self._spool.fileno(), is_complete=is_complete)
-        except PathExistsError:
-            remove_own_marker(self.name, self._uploader.marker_index)  # Another writer has won an exclusive creation.
+        except PathExistsError:  # Another writer has won an exclusive creation.
+            remove_own_marker(self.name, self._uploader.marker_index, self._uploader.marker_id)
             raise
         self._uploader.record_change()  # A forked process may write to the spool unnoticed.
 
     def abort(self) -> None:
         """Close the file, and discard what was written since the latest `fsync`."""
         if self._is_marked and not self.closed:
-            remove_own_marker(self.name, self._uploader.marker_index)
+            remove_own_marker(self.name, self._uploader.marker_index, self._uploader.marker_id)
         self._discard_spool()
 
     def _discard_spool(self) -> None:

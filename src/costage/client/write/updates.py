@@ -146,7 +146,7 @@ class UpdateUploader(Uploader):
         super()._record_commit(output)
         self._saved_size = self._unconfirmed_size
         if self._requested_completeness:
-            remove_own_marker(self.path, self.marker_index)
+            remove_own_marker(self.path, self.marker_index, self.marker_id)
 
     def _append_to_saved_version(self, descriptor: int, is_complete: bool) -> Output:
         with tempfile.TemporaryFile(prefix="costage-") as merged:

@@ -122,6 +122,7 @@ class Uploader:
         self._task_index = session.get_task_index()
         self.marker_index = get_task_index(get_worker_id())
         """The task that must finish the output, also if it uses another token than its job's."""
+        self.marker_id = ""
         self._reported_size = 0
         self._started_at = 0.0
         self._has_warned = False
@@ -225,8 +226,10 @@ class Uploader:
     def _record_commit(self, output: Output) -> None:
         self._committed_output = output
         if output.is_complete:
-            is_replacement = self.expected_content_id is None or self.discards_unread_bytes
-            (unmark_output if is_replacement else remove_own_marker)(output.path, self.marker_index)
+            if self.expected_content_id is None or self.discards_unread_bytes:
+                unmark_output(output.path, self.marker_index)
+            else:
+                remove_own_marker(output.path, self.marker_index, self.marker_id)
         self._overwrite = True
         if self.expected_content_id is not None:
             self.expected_content_id = output.content_id
