@@ -16,5 +16,6 @@ final state, which covers every other request that the ended token was refused.
 
 **Cost.** A task that succeeded before a cancellation, but was not reported yet, runs again.
 
-**Rejected or open.** A refused `O_RDWR` open of an existing file fails no task, because Fortran tries that on its
-inputs first.
+**A later case.** A refused `O_RDWR` open of an existing output failed no task, because Fortran tries that on its inputs
+first. It now leaves a marker, which only that thread's open for reading removes:
+`test_refused_update_fails_its_job_unless_the_program_only_reads`.

@@ -554,6 +554,26 @@ def test_unclosed_append_fails_its_job_after_another_append_of_its_process(testb
     assert (status.state, status.reason_code) == ("failed", "output_failed")
 
 
+def test_later_append_on_the_mount_does_not_make_up_for_a_killed_one(testbed, tmp_path):
+    script = ": {files}; cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY; echo 1 > a; "
+    script += "sh -c 'exec >> a; echo 2; kill -9 $$' || true; sleep 1; echo 3 >> a || true"
+    status = testbed.run_function("east", lambda: submit_command(script, tmp_path, workers=1).wait(TIMEOUT))
+    assert (status.state, status.reason_code) == ("failed", "output_failed")
+
+
+@pytest.mark.parametrize(("handler", "expected_state"), [("pass", "failed"), ("open(path).read()", "completed")])
+def test_refused_update_fails_its_job_unless_the_program_only_reads(testbed, tmp_path, handler, expected_state):
+    def share_output():
+        save_output("/outputs/admin/readable")
+        costage.Client().share_output("/outputs/admin/readable", user="demo")
+
+    testbed.run_function("east", share_output, user="admin")
+    program = "import os\npath = os.environ['COSTAGE_MOUNT'] + '/outputs/admin/readable'\n"
+    command = [sys.executable, "-c", f"{program}try: open(path, 'r+')\nexcept PermissionError: {handler}", "{files}"]
+    status = testbed.run_function("east", lambda: submit_command(command, tmp_path, workers=1).wait(TIMEOUT))
+    assert status.state == expected_state, status.reason
+
+
 def test_precondition_without_an_etag_permits_no_overwrite_of_another_tasks_output(testbed, tmp_path):
     def run_job():
         send_put = SEND_HTTP.replace("dict(Destination=text)", 'dict([("If-Match", "*")] * int(text))')

@@ -34,6 +34,7 @@ from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalR
 from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
 from costage.protocol.token_discovery import discover_token, split_task_token, validate_token_syntax
 
+REFUSAL_ERRORS = (AccessDeniedError, AuthenticationError, QuotaExceededError, ReservationRevokedError)
 DEFAULT_CALL_TIMEOUT = 30.0
 LOOKUP_ATTEMPT_TIMEOUT = 2.0
 BROKER_ATTEMPT_TIMEOUT = 6.0
@@ -169,7 +170,7 @@ class Session:
         """Fail the caller's task if a quota or its token refuses an output, since programs ignore such errors."""
         try:
             yield
-        except (AccessDeniedError, AuthenticationError, QuotaExceededError, ReservationRevokedError) as error:
+        except REFUSAL_ERRORS as error:
             self.fail_task(str(error))
             raise
 

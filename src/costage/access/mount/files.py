@@ -22,15 +22,21 @@ from costage.access.mount.spool import OutputSpool
 from costage.access.mount.tree import Tree, require_output_path
 from costage.client.read.file import InputFile, open_input
 from costage.client.reservation_monitor import get_monitor, refuse_read
-from costage.client.session import Session
+from costage.client.session import REFUSAL_ERRORS, Session
 from costage.client.worker_share import WorkerId, current_worker, get_task_index, get_worker_id
 from costage.model.errors import CostageError, PathNotFoundError
 from costage.model.paths import is_output_path
 from costage.model.records import Output
 from costage.protocol.incidents import record_incident
+from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
 from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
 
 _REQUESTER_HANDLE_ID = 0
+
+
+def _may_only_read(flags: int) -> bool:
+    """The refusal of such an open fails the task, unless its thread then opens the file to read, as Fortran does."""
+    return flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR
 
 
 @dataclass(slots=True)
@@ -108,12 +114,16 @@ class OpenFiles:
                     if source.content_id is not None and not is_direct and not is_output_path(node.path):
                         source.attach_sink(PageCacheSink(self._page_cache, node.path, source.content_id, source.size))
                 self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=True)
+                if is_output_path(node.path):
+                    remove_own_marker(node.path, get_task_index(worker_id), str(request.thread_id))
                 self._incomplete_sources.pop(request.thread_id, None)
                 if not node.is_complete:
                     self._incomplete_sources[request.thread_id] = request.id
         except Exception as error:
             if is_writable and isinstance(error, OSError) and error.errno == errno.ESTALE:
                 self._repeating_writer_ids.add(request.thread_id)
+            if _may_only_read(flags) and isinstance(error, REFUSAL_ERRORS) and is_output_path(node.path):
+                mark_output(node.path, get_task_index(worker_id), str(request.thread_id))
             self.close_handle(request.id)
             raise
         cache_flags = abi.FOPEN_DIRECT_IO * is_direct | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
@@ -227,8 +237,7 @@ class OpenFiles:
             node.record_save(output)
             self.sections.record_change(node.path, output.content_id)
 
-        may_only_read = flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR
-        spool = OutputSpool(self._session, node.path, not flags & os.O_EXCL, record_save, may_only_read)
+        spool = OutputSpool(self._session, node.path, not flags & os.O_EXCL, record_save, _may_only_read(flags))
         is_placeholder = node.entry.checksum and not node.entry.size
         # The kernel passes O_CREAT only if its lookup found no file.
         if flags & os.O_CREAT and not node.entry.checksum:

@@ -123,7 +123,7 @@ class OutputSpool:
 
     def _record_change(self) -> None:
         if not (self.is_unfinished or self.is_unlinked):
-            mark_output(self._uploader.path, self._uploader.marker_index)
+            mark_output(self._uploader.path, self._uploader.marker_index, self._uploader.marker_id)
         self._uploader.record_change()
         self.is_unfinished = self._has_unsaved_changes = True
 
@@ -232,7 +232,7 @@ class OutputSpool:
             if self.is_unfinished:
                 unmark_output(path, self._uploader.marker_index)
                 if new_path:
-                    mark_output(new_path, self._uploader.marker_index)
+                    mark_output(new_path, self._uploader.marker_index, self._uploader.marker_id)
             self._uploader.path, self.is_unlinked = new_path or path, new_path is None
 
     @contextmanager

@@ -34,7 +34,6 @@ class OutputFile(io.BufferedIOBase):
     def __init__(self, uploader: UpdateUploader, mode: str) -> None:
         self._spool = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
         self._uploader = uploader
-        uploader.marker_id = os.urandom(8).hex()
         self.name = uploader.path
         self.mode = mode
         self._is_marked = False

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from costage.client.io_thread import get_io_loop, submit_coroutine
-from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, Session, current_caller_check
+from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, REFUSAL_ERRORS, Session, current_caller_check
 from costage.client.worker_share import get_task_index, get_worker_id
 from costage.client.write.pools import get_pool
 from costage.model.checksums import Hasher
@@ -27,8 +27,6 @@ from costage.model.errors import (
     CostageTimeoutError,
     OutcomeUnknownError,
     ProtocolError,
-    QuotaExceededError,
-    ReservationRevokedError,
     UnavailableError,
     UploadExpiredError,
 )
@@ -122,7 +120,7 @@ class Uploader:
         self._task_index = session.get_task_index()
         self.marker_index = get_task_index(get_worker_id())
         """The task that must finish the output, also if it uses another token than its job's."""
-        self.marker_id = ""
+        self.marker_id = secrets.token_hex(8)
         self._reported_size = 0
         self._started_at = 0.0
         self._has_warned = False
@@ -143,7 +141,7 @@ class Uploader:
         """Fail the caller's task if a quota or its token refuses the output, since programs ignore such errors."""
         try:
             yield
-        except (AccessDeniedError, AuthenticationError, QuotaExceededError, ReservationRevokedError) as error:
+        except REFUSAL_ERRORS as error:
             if not self._is_staged:  # The supervisor fails the task itself.
                 self._session.fail_task(str(error))
             raise
@@ -151,7 +149,7 @@ class Uploader:
     def prepare_upload(self, *, may_only_read: bool = False) -> None:
         """Raise now if the name is taken or forbidden. An outage is left for `save_file` to wait out.
 
-        With `may_only_read`, a refusal fails no task: Fortran opens each input with O_RDWR, and then with O_RDONLY.
+        With `may_only_read`, the caller handles a refusal: Fortran opens each input with O_RDWR first.
         """
         request = CheckOutputName(self.path, self._overwrite, allows_stale_success=True)
         recorder = contextlib.nullcontext() if may_only_read else self._record_refusal()
