@@ -2,6 +2,7 @@
 
 import asyncio
 import subprocess
+import sys
 from unittest.mock import Mock
 
 import pytest
@@ -220,3 +221,18 @@ def test_argument_names_the_original_only_if_it_leaves_the_directory(tmp_path, a
 @pytest.mark.parametrize("script", ["seq 2 > sum.txt", "seq 2 > new; mv new sum.txt", "rm sum.txt; seq 2 >> sum.txt"])
 def test_rewritten_output_may_begin_with_the_copied_content(run_task, script):
     assert run_task("seq 1 > sum.txt", "*.txt", script)[0] == {"sum.txt": "1\n2\n"}
+
+
+@pytest.mark.parametrize("script", ["chmod g+w *", "touch *", "cat *; ln trial.txt link"])
+def test_change_of_only_metadata_makes_no_output(run_task, script):
+    assert run_task("seq 1 > trial.txt", "*.txt", f"echo 2 > own.txt; {script}")[0] == {"own.txt": "2\n"}
+
+
+@pytest.mark.parametrize(
+    "script",
+    [f"""{sys.executable} -c 'import numpy; numpy.memmap("trial.txt")[0] += 1'""", "sed -i s/absent// trial.txt"],
+    ids=["mapping", "equal bytes"],
+)
+def test_inconspicuous_update_of_a_copied_match_fails_the_task(run_task, script):
+    with pytest.raises(ShareError, match="every task would repeat"):
+        run_task("seq 1 > trial.txt", "*.txt", script)

@@ -9,8 +9,8 @@ from pathlib import Path
 
 from costage.model.linux import call_libc
 
-IN_MODIFY, IN_CLOSE_WRITE, IN_MOVED_TO, IN_CREATE, IN_ISDIR = 0x2, 0x8, 0x80, 0x100, 0x40000000
-IN_ACCESS, IN_ONESHOT = 0x1, 0x80000000
+IN_MODIFY, IN_CLOSE_WRITE, IN_MOVED_TO, IN_CREATE = 0x2, 0x8, 0x80, 0x100
+IN_ACCESS, IN_CLOSE_NOWRITE, IN_ONESHOT = 0x1, 0x10, 0x80000000
 _IN_Q_OVERFLOW = 0x4000
 _EVENT_HEADER = struct.Struct("iI4xI")
 
@@ -23,9 +23,6 @@ class Inotify:
         self._mask = ctypes.c_uint32(mask)
         self._paths: defaultdict[int, set[Path]] = defaultdict(set)
         """By watch id. Links give one directory several paths."""
-
-    def count_watches(self) -> int:
-        return len(self._paths)
 
     def add_watch(self, path: Path) -> None:
         self._paths[call_libc("inotify_add_watch", self.descriptor, bytes(path), self._mask)].add(path)

@@ -17,7 +17,7 @@ from costage.model.errors import CostageError
 from costage.model.paths import SNAPSHOT_VARIABLE
 from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
-from costage.worker.inotify import IN_ACCESS, IN_MODIFY, IN_ONESHOT, Inotify
+from costage.worker.inotify import IN_ACCESS, IN_CLOSE_NOWRITE, IN_MODIFY, IN_ONESHOT, Inotify
 from costage.worker.job_directory import Launch
 from costage.worker.linked_files import LinkedFiles
 from costage.worker.mount import MOUNT_PREFIX
@@ -27,7 +27,9 @@ from costage.worker.outputs import is_output_name
 
 _OPTION_PREFIX = re.compile(r"[\w-]+=")
 _ABSOLUTE_PATH = re.compile(r"""(?<![^\s"'=;&|(])/[\w@./-]+(?![^\s"';&|()+<>])""")
-_FIRST_USE_MASK = IN_ACCESS | IN_MODIFY | IN_ONESHOT
+_READ_MASK = IN_ACCESS | IN_CLOSE_NOWRITE
+"""A read through a mapping raises only the second event."""
+_FIRST_USE_MASK = _READ_MASK | IN_MODIFY | IN_ONESHOT
 _MAX_LINKED_FILE_COUNT = 10_000
 """For each linked directory that matches `--output`. Every task examines them, and a link may lead to an archive."""
 
@@ -97,6 +99,8 @@ class PrivateDirectory:
         self._versions: dict[str, tuple[int, ...]] = {}
         self._read_names: set[str] = set()
         self._rewritten_names: set[str] = set()
+        self._unwritten_names: set[str] = set()
+        """The copied matches of which the finished task has changed at most the mode, times or links."""
         self._directory_links: dict[str, str] = {}
         """By name, the target of each link to a directory of the copy that does not contain the link."""
         for name, entry in self._entries.items():
@@ -163,7 +167,11 @@ class PrivateDirectory:
     def is_unchanged(self, path: Path) -> bool:
         """Return whether `path` is a file or a link of the snapshot that the task has not written."""
         entry = self._entries.get(name := self._resolve_name(str(path).removeprefix(f"{self.path}/")))
-        return entry is not None and not stat.S_ISDIR(entry.mode) and self._has_version(name)
+        return (
+            entry is not None
+            and not stat.S_ISDIR(entry.mode)
+            and (name in self._unwritten_names or self._has_version(name))
+        )
 
     def remove_aliases(self, names: Sequence[str]) -> list[str]:
         """Keep one name of each file that also matches through a link of the snapshot, preferably its own."""
@@ -175,6 +183,7 @@ class PrivateDirectory:
         """Record which copied matches the block reads before it writes them. One without a watch counts as read."""
         names = [name for name, entry in self._entries.items() if stat.S_ISREG(entry.mode) and entry.data]
         self._read_names = {name for name in names if is_output_name(name, output_globs)}
+        self._unwritten_names = set()
         with contextlib.ExitStack() as stack:
             inotify, probes = None, {}
             with contextlib.suppress(OSError):
@@ -186,7 +195,15 @@ class PrivateDirectory:
             yield
             self._rewritten_names = {name for name, probe in probes.items() if probe.is_rewritten()}
             events = inotify.read_events() if inotify else []
-            self._read_names.update(str(path.relative_to(self.path)) for path, mask in events if mask & IN_ACCESS)
+        first_uses = {str(path.relative_to(self.path)): mask for path, mask in events if mask & _FIRST_USE_MASK}
+        for name in probes:
+            path, mask = self.path / name, first_uses.get(name, 0)
+            # An update through a mapping raises no event.
+            is_overwritten = name in self._rewritten_names or mask & IN_MODIFY
+            if mask & _READ_MASK or not is_overwritten:
+                self._read_names.add(name)
+            if not is_overwritten and (self._has_version(name) or path.read_bytes() == self._entries[name].data):
+                self._unwritten_names.add(name)
 
     def check_outputs(self, names: Sequence[str]) -> None:
         for name in map(self._resolve_name, names):
@@ -194,8 +211,8 @@ class PrivateDirectory:
                 continue
             with (self.path / name).open("rb") as file:
                 data = file.read(len(entry.data) + 1)
-            is_append = data.startswith(entry.data) and name not in self._rewritten_names
-            if data != entry.data and (is_append or name in self._read_names):
+            is_append = data[:-1] == entry.data and name not in self._rewritten_names
+            if is_append or name in self._read_names:
                 raise ShareError(
                     "output_failed",
                     f"the output {name!r} appends to or updates the file of that name in the submit directory, "
