@@ -22,8 +22,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | L9 | A program under `reserve()`, or behind a proxy, skips an HTTPS request that reached no gateway. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | |
 | K15 | A worker of `reserve()` fails, and has never reached the agent of the reservation's site, or that agent restarts or is lost. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
 | K12 | An HTTP client's FIN is in transit at the commit. The change takes effect after the client has gone. | |
-| physicist 15 | A program ignores a refused `O_RDWR` open of an existing file. The job completes. | |
-| T5-5 | A program ignores a refused `MOVE`. The job completes. | |
 
 ## Failures and hangs
 
