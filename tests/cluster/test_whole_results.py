@@ -574,6 +574,30 @@ def test_refused_update_fails_its_job_unless_the_program_only_reads(testbed, tmp
     assert status.state == expected_state, status.reason
 
 
+@pytest.mark.parametrize(
+    ("script", "expected_code"),
+    [
+        ("md5sum {file} > sum", "output_overwritten"),
+        ("md5sum {file} > new; mv new sum", "output_overwritten"),
+        ("md5sum {file} | tee -a sums > new; mv new $(basename {file}); echo constant > configuration", ""),
+    ],
+)
+def test_run_keeps_what_an_earlier_run_has_saved(testbed, tmp_path, script, expected_code):
+    script = f"cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY; {script}"
+    status = testbed.run_function("east", lambda: submit_command(script, tmp_path, workers=1).wait(TIMEOUT))
+    assert status.reason_code == expected_code, status.reason
+
+
+@pytest.mark.parametrize(
+    ("source", "expected_code"), [("$COSTAGE_FILE_LIST", "output_failed"), ("-", "output_failed"), ("constant", "")]
+)
+def test_put_to_a_name_in_use_fails_the_job_unless_its_data_is_saved(testbed, tmp_path, source, expected_code):
+    (tmp_path / "constant").write_text("1")
+    script = f"echo {{index}} | costage put {source} /outputs/demo/$COSTAGE_JOB_ID/result || true"
+    status = testbed.run_function("east", lambda: submit_command(script, tmp_path).wait(TIMEOUT))
+    assert status.reason_code == expected_code, status.reason
+
+
 def test_precondition_without_an_etag_permits_no_overwrite_of_another_tasks_output(testbed, tmp_path):
     def run_job():
         send_put = SEND_HTTP.replace("dict(Destination=text)", 'dict([("If-Match", "*")] * int(text))')

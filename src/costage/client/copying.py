@@ -16,6 +16,7 @@ from costage.client.client import Client
 from costage.client.reservation_monitor import refuse_read
 from costage.client.transfers import ProgressCallback
 from costage.client.worker_share import get_task_index, get_worker_id
+from costage.model.checksums import Hasher
 from costage.model.durable import create_directory, sync_directory
 from costage.model.errors import (
     ConflictError,
@@ -27,7 +28,7 @@ from costage.model.errors import (
     VersionConflictError,
 )
 from costage.model.paths import is_output_path, normalize_path
-from costage.protocol.unfinished_outputs import mark_until_saved
+from costage.protocol.unfinished_outputs import mark_output, mark_until_saved
 from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, build_incomplete_error
 
 if TYPE_CHECKING:
@@ -244,8 +245,28 @@ def plan_upload(
         raise UsageError(f"the directory {sources[0]} has no files")
     for copy in copies:
         if copy.entry.path in existing_paths and not overwrite:
+            mark_unsaved_copies(client, copies)
             raise PathExistsError(f"{copy.entry.path} already exists: use --overwrite to replace it")
     return _require_distinct_targets(copies, lambda copy: (copy.local_path, copy.entry.path))
+
+
+def mark_unsaved_copies(client: Client, copies: Sequence[Copy]) -> None:
+    """Call this if a name is in use. The caller's task then fails, unless each output has or gets its file's data."""
+    if (task_index := get_task_index(get_worker_id())) is not None:
+        for copy in copies:
+            if copy.entry.size and not _has_saved_content(client, copy):
+                mark_output(copy.entry.path, task_index)
+
+
+def _has_saved_content(client: Client, copy: Copy) -> bool:
+    try:
+        entry, hasher = client.stat(copy.entry.path), Hasher()
+    except PathNotFoundError:
+        return False
+    with open(copy.local_path, "rb") as file:
+        while entry.size == copy.entry.size and (data := file.read(1 << 20)):
+            hasher.update(data)
+    return (entry.size, entry.checksum) == (copy.entry.size, hasher.get_checksum())
 
 
 def _list_file_paths(client: Client, path: str) -> set[str]:

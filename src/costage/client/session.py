@@ -29,7 +29,7 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.imports import deferred_import_lock
-from costage.protocol.incidents import record_incident
+from costage.protocol.incidents import CHANGE_LOG_VARIABLE, record_incident
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
 from costage.protocol.token_discovery import discover_token, split_task_token, validate_token_syntax
@@ -152,9 +152,11 @@ class Session:
                     causes = "; ".join(failures.values())
                     raise UnavailableError(f"no agent completed {type(request).__name__} in {timeout:.3g} s: {causes}")
                 try:
-                    return self._call_conditionally(
+                    reply = self._call_conditionally(
                         address, request, min(attempt_timeout * round_number, remaining_time)
                     )
+                    self._log_output_changes(request)
+                    return reply
                 except TaskOverwriteError as error:
                     self.fail_task(str(error))
                     raise
@@ -173,6 +175,13 @@ class Session:
         except REFUSAL_ERRORS as error:
             self.fail_task(str(error))
             raise
+
+    def _log_output_changes(self, request: Request[ReplyT]) -> None:
+        if CHANGE_LOG_VARIABLE in os.environ and isinstance(request, ConditionalRequest):
+            with deferred_import_lock:
+                from costage.protocol.output_changes import log_output_changes
+
+            log_output_changes(request, self.get_task_index())
 
     def fail_task(self, message: str) -> None:
         """ROOT continues after a failed `unlink`, and `curl` exits with 0 after an error status."""

@@ -73,7 +73,7 @@ class _ChangeFinder:
             self._inotify.close()
 
 
-def _build_error(change: str, name: Path) -> ShareError:
+def build_overwrite_error(change: str, name: Path) -> ShareError:
     return ShareError(
         "output_overwritten",
         f"the command runs once a file, and {change} {name} of an earlier run: "
@@ -102,7 +102,7 @@ def detect_overwrites(
                 is_written = path in finder.written_paths or (finder.has_scanned and is_changed)
                 if is_written or not finder.has_scanned:
                     if size and hash_prefix(path, size) != digest:
-                        raise _build_error("overwrote", name)
+                        raise build_overwrite_error("overwrote", name)
                     if name not in versions or status.st_size > size:
                         has_own_result = True
                     elif size and is_written:
@@ -110,7 +110,7 @@ def detect_overwrites(
                     versions[name] = status.st_ctime_ns, status.st_size, hash_prefix(path, status.st_size)
             # Beside a result of the run, equal bytes are a constant file such as a copy of the configuration.
             if rewritten_names and not has_own_result:
-                raise _build_error("overwrote", rewritten_names[0])
+                raise build_overwrite_error("overwrote", rewritten_names[0])
     for name, (_, size, _) in versions.items():
         if size and not os.path.isfile(directory / name):
-            raise _build_error("removed", name)
+            raise build_overwrite_error("removed", name)

@@ -21,8 +21,8 @@ from costage.client.counters import COUNTER_DIRECTORY_VARIABLE
 from costage.model.durable import sync_directory
 from costage.model.jobs import NOTICE_PERIOD, STARVATION_CODE, Notice, format_notice
 from costage.model.linux import become_subreaper
-from costage.model.shares import needs_mount
-from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
+from costage.model.shares import list_placeholders, needs_mount
+from costage.protocol.incidents import CHANGE_LOG_VARIABLE, INCIDENT_FILE_VARIABLE, read_first_incident
 from costage.protocol.unfinished_outputs import find_unfinished_output
 from costage.protocol.worker_api import Reservation, TaskStart
 from costage.worker.collisions import TaskWrites
@@ -90,6 +90,8 @@ class WorkerSupervisor:
         for share in shares:
             self._meter.add_share(share, self._workers[share.index].reaper_id)
         self._environment = launch.environment | {COUNTER_DIRECTORY_VARIABLE: str(self._meter.directory.path)}
+        if "file" in list_placeholders(launch.command) and any(len(task.paths) > 1 for task in launch.shares):
+            self._environment[CHANGE_LOG_VARIABLE] = "1"
         # Otherwise `load_first_blocks` would leave a counter directory of its own behind.
         os.environ[COUNTER_DIRECTORY_VARIABLE] = str(self._meter.directory.path)
         self._gateway_monitor = None
@@ -275,7 +277,9 @@ class WorkerSupervisor:
         launch = self._launch
         with self._record_failure(task):
             if path := find_unfinished_output(self._directory.run_path, task.index):
-                raise ShareError("output_failed", f"{path} was not saved whole: its writer failed or did not close it")
+                raise ShareError(
+                    "output_failed", f"{path} was not saved whole: its writer failed, was refused or did not close it"
+                )
             stdout_path = self._directory.get_log_path(task.index, "stdout")
             with contextlib.suppress(FileNotFoundError), open(stdout_path, "rb") as stdout:
                 os.fsync(stdout.fileno())
@@ -361,6 +365,10 @@ class WorkerSupervisor:
             environment["COSTAGE_MOUNT"] = self._mounts[worker_index].directory
         stdout_path, stderr_path = (str(self._directory.get_log_path(task.index, stream)) for stream in STREAMS)
         is_private = bool(self._launch.output_globs)
+        if CHANGE_LOG_VARIABLE in environment:
+            from costage.worker.saved_overwrites import detect_saved_overwrites  # Imports the upload protocol.
+
+            commands = detect_saved_overwrites(commands, self._directory, task.index, self._launch.output_directory)
         for arguments in commands:
             self._processes.raise_if_stopping()
             request = CommandRequest(

@@ -1,0 +1,20 @@
+# Name collisions in directly saved outputs dropped results
+
+**Found by.** A model that tested jobs.
+
+**Symptom.** A job completed with 2 of 4 results if each `{file}` run saved under one name, or if all tasks ran `costage
+put` to one name and ignored its exit status.
+
+**Cause.** Runs were compared only for `--output` matches. A name in use counted as a lost race for a lock.
+
+**Fix.** Clients log their saves, renames and removals for the supervisor, which compares the runs. A refused `put`
+leaves a marker unless its data is saved.
+
+**Test.** `test_run_keeps_what_an_earlier_run_has_saved`,
+`test_put_to_a_name_in_use_fails_the_job_unless_its_data_is_saved`.
+
+**Cost.** A scratch output in the job's directory must be removed by the run that saves it.
+
+**Open.** A gateway does not see the job directory, so saves over HTTPS are not compared. A run that overwrites its own
+task's local file makes the same system calls as a correct one with a log or a scratch file, so only `--output` can
+declare that file a result.
