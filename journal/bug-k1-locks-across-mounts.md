@@ -4,13 +4,19 @@
 
 **How it showed.** Two machines incremented a counter under `flock`, and one increment was lost without an error.
 
-**Cause.** Locks exclude only one mount, and a replacement is unconditional.
+**Cause.** Locks excluded only one mount, and a replacement is unconditional.
 
-**Fix.** The mount records the versions that the holder of an exclusive lock and its descendants read, and makes their
-replacements, appends and renames onto those outputs conditional. An append without a read is merged as before. Locks in
-the broker would need leases, and the same check after a lease has ended.
+**First attempt.** The mount recorded the versions that a lock's holder read, and made its changes conditional on them. That
+left two holes: a creation was unconditional, and a conflict after the open could only fail `close`, which shells ignore.
 
-**Test.** `tests/cluster/test_mount_sharing.py`, `test_update_under_a_lock_is_refused_after_another_mount_has_saved`.
+**Fix.** The broker grants each lock on an output. A mount sends all of its locks in each request and every 2 s, with a sequence
+number, so a late request releases nothing. The broker keeps them in memory for 15 s, and a new broker grants nothing for that
+long. Records in etcd would avoid this wait, but cost a commit for each of SQLite's locks. The grant names the latest version,
+to which the holder moves. The conditional changes stay as the fence for an expired lease, and now cover creations.
+A failed `flock -n` that had created the lock file left it incomplete, and so unusable; such a file is now complete.
 
-**Cost.** A rename has the new optional field `expected_target_id`. A conflict that arises after the open is reported by
-`close`, which shells ignore; it fails a job, and is logged otherwise.
+**Test.** `tests/unit/test_file_locks.py`; in `tests/cluster/test_mount_sharing.py`,
+`test_lock_excludes_another_mount_between_an_open_and_its_close` and `test_concurrent_increments_under_a_lock_on_two_mounts_are_all_kept`.
+
+**Cost.** The request `UpdateLocks`. A lock on an output takes a round trip to the broker, and waits during an outage and for 15 s
+after a failover or the death of the holder's mount.

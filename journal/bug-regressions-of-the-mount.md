@@ -12,6 +12,3 @@ without a mark.
   content, as on a local disk. Test: `test_read_only_sqlite_connection_sees_committed_rows`.
 - **A write under a lock was refused after its directory was renamed.** The versions that the lock's holder had seen were dropped
   only for the renamed path itself, not for those below it. Test: `test_write_after_a_directory_rename_under_a_lock_succeeds`.
-
-Two more, R1-3 and R1-4, leave a whole output marked incomplete. Their causes stay, because undoing them would let partial outputs
-look whole again.

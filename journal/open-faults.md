@@ -7,7 +7,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| K1 | Two mounts create one file under a lock, and the last replacement wins. If another mount saves between a lock holder's open and its close, the close fails with `EIO`, which a shell outside a job ignores. | `test_updates_under_a_lock_on_two_mounts_are_kept_or_fail` |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | |
 
 ## Wrong answers
@@ -27,8 +26,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| R1-3 | The last program of a shell's redirection on the mount is a false condition. The whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
-| R1-4 | A writer on the mount adds bits to the mode that `stat` gave it. The whole output stays incomplete. | `test_output_is_complete_after_its_writer_has_added_mode_bits` |
+| R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | K48 | A job is newer than the restored backup. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | control 16, K52 | Outputs or repairs need the space, or an idle cluster's caches are full of parts of waiting datasets. A last copy is evicted, and its readers wait for the end of the recall window. | |
 | K28 | A recall always fails with an unknown message before 16 KiB of data, or with any unknown REST error. The file is deferred until an operator acts. Several missing files of a remote archive are deferred until another is delivered. | |

@@ -157,6 +157,11 @@ def test_lock_outlasts_versions_and_gives_the_latest_content(run_scenario):
         ("timeout 60 sh -c 'seq 3; exit 1'", False),
         ("{ sh -c 'exit 1'; echo handled; }", True),
         ("{ sh -c 'exit 1'; seq 3; }", True),
+        ("{ /bin/echo row; if /bin/false; then echo equal; fi; }", True),
+        ("if cmp -s /bin/sh /dev/null; then echo equal; fi", True),
+        ("{ echo row; cmp -s /bin/sh /missing; }", False),
+        ("{ echo header; sh -c 'exit 1'; }", False),
+        ("/bin/false", False),
         ("sh -c 'exec 2>&1; yes | head -1'", True),
     ],
 )
@@ -215,7 +220,62 @@ def test_append_under_a_lock_without_a_read_is_merged(run_scenario, mounts):
         assert read_version(path) == (b"old12", True)
 
 
-def test_one_of_two_deadlocking_lock_requests_fails(run_scenario):
+@pytest.mark.parametrize("is_new", [True, False], ids=["creation", "update"])
+def test_lock_excludes_another_mount_between_an_open_and_its_close(run_scenario, mounts, is_new):
+    @run_scenario
+    def update_output(path, mounted):
+        if is_new:
+            mounted.rename(f"{mounted}.old")
+        script = '{ flock -n -E 7 "$1.lock" true || printf $?; } > "$0"'
+        subprocess.run(["flock", f"{mounted}.lock", "sh", "-ec", script, mounted, f"{mounts[1]}{path}"], check=True)
+        assert read_version(path) == (b"7", True)
+        assert run_shell('flock -w 30 "$0.lock" true', f"{mounts[1]}{path}").returncode == 0
+
+
+INCREMENT_PROGRAM = """if True:
+    import fcntl, os, sys
+    lock_file = getattr(fcntl, sys.argv[1])
+    with open(os.open(sys.argv[2], os.O_RDWR | os.O_CREAT), "r+b", buffering=0) as file:
+        lock_file(file, fcntl.LOCK_EX)
+        os.pwrite(file.fileno(), b"%d" % (int(file.read() or 0) + 1), 0)
+        lock_file(file, fcntl.LOCK_UN)
+"""
+INCREMENT_SCRIPT = 'count=$(test ! -e "$0" || cat "$0"); printf $((count + 1)) > "$0"'
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        ["sh", "-c", 'flock "$1.lock" sh -ec "$0" "$1"', INCREMENT_SCRIPT],
+        ["sh", "-ec", f'exec 9> "$0.lock"; flock 9; {INCREMENT_SCRIPT}'],
+        [sys.executable, "-c", INCREMENT_PROGRAM, "flock"],
+        [sys.executable, "-c", INCREMENT_PROGRAM, "lockf"],
+    ],
+    ids=["command", "descriptor", "flock", "lockf"],
+)
+def test_concurrent_increments_under_a_lock_on_two_mounts_are_all_kept(run_scenario, mounts, command):
+    @run_scenario
+    def increment_counter(path, _):
+        loop = ["sh", "-ec", 'for _ in 1 2 3; do "$@"; done', "sh", *command]
+        processes = [subprocess.Popen([*loop, f"{mount}{path}.count"]) for mount in mounts * 2]
+        assert [process.wait(90) for process in processes] == [0] * 4
+        assert read_version(f"{path}.count") == (b"12", True)
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_output_is_complete_after_its_writer_has_added_mode_bits(run_scenario, has_checkpoint):
+    @run_scenario
+    def change_mode(path, mounted):
+        with mounted.open("wb", buffering=0) as file:
+            file.write(b"1")
+            if has_checkpoint:
+                os.fsync(file)
+            mounted.chmod(mounted.stat().st_mode | 0o060)
+        assert read_version(path) == (b"1", True)
+
+
+@pytest.mark.parametrize("second_mount_index", [0, 1])
+def test_one_of_two_deadlocking_lock_requests_fails(run_scenario, mounts, second_mount_index):
     program = """if True:
         import fcntl, sys
         file, offset = open(sys.argv[1], "r+b"), int(sys.argv[2])
@@ -230,7 +290,8 @@ def test_one_of_two_deadlocking_lock_requests_fails(run_scenario):
     @run_scenario
     def run_lockers(path, mounted):
         options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
-        lockers = [subprocess.Popen([sys.executable, "-c", program, mounted, offset], **options) for offset in "01"]
+        arguments = [mounted, "0"], [f"{mounts[second_mount_index]}{path}", "1"]
+        lockers = [subprocess.Popen([sys.executable, "-c", program, *each], **options) for each in arguments]
         assert [locker.stdout.readline() for locker in lockers] == [b"\n"] * 2
         for locker in lockers:
             locker.stdin.write(b"\n")

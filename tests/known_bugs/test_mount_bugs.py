@@ -12,7 +12,6 @@ from tests.known_bugs.support import (
     mark_known_bug,
     read_output,
     run_script,
-    save_output,
 )
 from tests.programs import require_programs
 
@@ -60,28 +59,6 @@ def test_glob_does_not_skip_a_failed_job_without_outputs(testbed, tmp_path):
     check_promise(result.returncode, f"cat exits with 0 and prints {result.stdout!r} for two jobs")
 
 
-@mark_known_bug("K1")
-@pytest.mark.parametrize("is_new", [True, False], ids=["creation", "update"])
-def test_updates_under_a_lock_on_two_mounts_are_kept_or_fail(testbed, mounts, tmp_path, is_new):
-    path = f"/outputs/demo/{tmp_path.name}"
-    if not is_new:
-        save_output(testbed, path, b"old")
-    # The second mount updates the file between the first one's open for writing and its close.
-    script = """
-        text=$(test ! -e "$0" || cat "$0")
-        {
-            flock -w 5 "$1.lock" sh -ec 'text=$(test ! -e "$0" || cat "$0"); printf "$text second" > "$0"' "$1"
-            printf "$text first"
-        } > "$0"
-    """
-    first_path, second_path = (f"{mount}{path}" for mount in mounts)
-    command = ["flock", f"{first_path}.lock", "sh", "-ec", script, first_path, second_path]
-    result = testbed.run_command("east", command, timeout=TIMEOUT)
-    content, _ = read_output(testbed, path)
-    is_whole = b"first" in content and b"second" in content
-    check_promise(result.returncode or is_whole, f"both updates exit with 0, and the content is {content!r}")
-
-
 def run_in_new_directory(testbed, mount, name, script):
     """Run `script` in a shell, in the directory /outputs/demo/`name` of `mount`."""
     directory = f"{mount}/outputs/demo/{name}"
@@ -123,18 +100,10 @@ def test_read_only_sqlite_connection_sees_committed_rows(testbed, mounts, tmp_pa
 
 @mark_known_bug("R1-3")
 def test_redirection_that_ends_with_a_false_condition_is_complete(testbed, mounts, tmp_path):
-    script = "{ /bin/echo row; if /bin/false; then echo equal; fi; } > out; echo finished"
+    script = "{ /bin/echo row; if sh -c 'exit 1'; then echo equal; fi; } > out; echo finished"
     assert run_in_new_directory(testbed, mounts[0], tmp_path.name, script).returncode == 0
     version = read_output(testbed, f"/outputs/demo/{tmp_path.name}/out")
     check_promise(version == (b"row\n", True), f"the content and is_complete are {version}")
-
-
-@mark_known_bug("R1-4")
-def test_output_is_complete_after_its_writer_has_added_mode_bits(testbed, mounts, tmp_path):
-    program = "import os\nwith open('out', 'w') as file: file.write('1'); os.chmod('out', os.stat('out').st_mode | 48)"
-    assert run_in_new_directory(testbed, mounts[0], tmp_path.name, f'{sys.executable} -c "{program}"').returncode == 0
-    version = read_output(testbed, f"/outputs/demo/{tmp_path.name}/out")
-    check_promise(version == (b"1", True), f"the content and is_complete are {version}")
 
 
 def test_write_after_a_directory_rename_under_a_lock_succeeds(testbed, mounts, tmp_path):

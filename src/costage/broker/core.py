@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from costage.broker.context import Handlers
+from costage.broker.file_locks import FileLocks
 from costage.broker.indexes import StateIndexes
 from costage.broker.job_progress import JobProgressViews
 from costage.broker.jobs.reasons import Reason
@@ -51,7 +52,7 @@ from costage.protocol.monitoring_api import GetOverview
 from costage.protocol.mover_api import MoverOrders, MoverReport
 from costage.protocol.rpc_base import BrokerRequest, GetRevision
 from costage.protocol.service_api import AgentReply, AgentReport
-from costage.protocol.user_api import GetQuota
+from costage.protocol.user_api import GetQuota, UpdateLocks
 from costage.store.environments import EnvironmentCipher
 from costage.store.namespace import Namespace
 
@@ -94,6 +95,7 @@ class BrokerCore:
         self.catalog_changes = CatalogChanges(context, indexes.tape, self.scheduler.abandon_inputs)
         self._seal_waits = SealWaits(context)
         self._progress = JobProgressViews(context, self.scheduler.handlers)
+        self._locks = FileLocks(namespace, now, is_new_cluster=not state.servers)
         self.handlers: Handlers = {
             **RecallFailures(context, self._overview.mover_reports).handlers,
             **names.handlers,
@@ -112,6 +114,7 @@ class BrokerCore:
             SetDraining: self._drains.set_draining,
             SetMaintenance: self._maintenance.set_maintenance,
             SetUserPolicy: self._set_user_policy,
+            UpdateLocks: self._locks.update_locks,
         }
         self.scheduler.release_removed_sites(now)
 
@@ -143,6 +146,7 @@ class BrokerCore:
     def handle_tick(self, now: float) -> None:
         self._now = now
         self.catalog_changes.handle_tick()
+        self._locks.handle_tick(now)
         self._servers.handle_tick(now)
         self._maintenance.handle_tick(now)
         self._migrator.handle_tick(now)

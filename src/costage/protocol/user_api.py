@@ -6,6 +6,7 @@ from costage.model.errors import ConflictError
 from costage.model.paths import is_within, normalize_path
 from costage.model.records import Capability, ClusterMap, Dataset, FileLocation, OpenWriters
 from costage.protocol.batches import check_batch_length
+from costage.protocol.locks import LockReply, PathLock
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
@@ -193,6 +194,19 @@ class RenameOutput(ChangeRequest[None], frozen=True):
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.path), get_output_subject(self.new_path)]
+
+
+class UpdateLocks(BrokerRequest[LockReply], frozen=True):
+    """Replaces and renews all locks of one mount, unless a request with a higher `sequence` has arrived."""
+
+    mount_id: int
+    sequence: int
+    held_locks: list[PathLock]
+    blocked_locks: list[PathLock]
+    """The blocking `fcntl` requests that wait."""
+    requested_lock: PathLock | None = None
+    is_query: bool = False
+    """Do not acquire `requested_lock`."""
 
 
 class RegisterDataset(ChangeRequest[None], frozen=True):

@@ -1,6 +1,7 @@
 """The versions of outputs that the holder of an exclusive lock has seen.
 
-A lock excludes no other mount. The holder's change of such an output is therefore conditional on that version.
+A lock's lease can expire, and other clients take no locks. The holder's change of such an output is therefore
+conditional on that version.
 """
 
 from typing import NamedTuple

@@ -8,6 +8,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import stat
 from dataclasses import dataclass
 
 from costage.access.mount import abi
@@ -71,7 +72,7 @@ class OpenFiles:
         self._nodes = nodes
         self._tree = tree
         self._handles: dict[int, _Handle] = {}
-        self._locks = LockTable()
+        self._locks = LockTable(session, tree.is_job_input)
         self.sections = CriticalSections(self._locks)
         self._exclusive_task_indexes: dict[str, int | None] = {}
         """By an output's path, the task that last had an exclusive lock on it."""
@@ -205,8 +206,7 @@ class OpenFiles:
                     raise OSError(errno.ESTALE, f"the inode of {path} belongs to its readers")
                 spool = node.spool or self._create_spool(node, flags, is_final=is_final)
                 seen_id = self.sections.find_version(request.thread_id, path, is_append=bool(flags & os.O_APPEND))
-                # The lookup that precedes each creation is no sign of an update.
-                if seen_id is not None and not (seen_id == ABSENT_CONTENT_ID and flags & os.O_CREAT):
+                if seen_id is not None:
                     spool.require_base(seen_id, node.entry.content_id or ABSENT_CONTENT_ID)
                 if flags & os.O_TRUNC:
                     spool.replace_content()
@@ -303,11 +303,19 @@ class OpenFiles:
             if not has_handle:
                 node.spool.handle_close(request.thread_id, (self.device_id, node.inode_number))
 
+    def get_visible_mode(self, thread_id: int, node: Node) -> int:
+        """Hide the sticky bit of unsaved content from its author, whose `chmod` would otherwise repeat and store it."""
+        if (spool := node.spool) and node.is_being_written and spool.writers.is_author(thread_id):
+            if not spool.has_checkpoint:
+                return node.get_mode() & ~stat.S_ISVTX
+            spool.has_author_seen_sticky_bit = True
+        return node.get_mode()
+
     def mark_incomplete(self, request: FuseRequest, node: Node) -> None:
         """Store the sticky bit that `cp -a`, `tar` or `rsync` has copied from an incomplete file."""
         if node.spool and node.is_being_written:
-            # Another process, such as `chmod g+w`, only repeats the bit that it has found.
-            if node.spool.writers.is_author(request.thread_id):
+            # A process to which `stat` has shown the bit, such as `chmod g+w`, only repeats it.
+            if node.spool.writers.is_author(request.thread_id) and not node.spool.has_author_seen_sticky_bit:
                 node.spool.mark_incomplete()
         elif node.is_complete and not node.entry.is_directory:
             self.open_node(request, node, os.O_WRONLY)
@@ -346,23 +354,18 @@ class OpenFiles:
 
     def set_lock(self, request: FuseRequest) -> Reply:
         lock = decode_lock(request, node := self._nodes.get_node(request.node_id))
+        if node.spool:
+            node.spool.was_locked = True
         was_exclusive = self._locks.has_exclusive_lock(lock.handle_id)
-        self._locks.set_lock(lock, is_blocking=request.opcode == abi.Opcode.SETLKW)
+        latest_id = self._locks.set_lock(lock, is_blocking=request.opcode == abi.Opcode.SETLKW)
         if lock.lock_type == fcntl.F_UNLCK or not is_output_path(node.path):
             return []
         handle = self._handles[lock.handle_id]
         handle.has_locked = True
-        if node.spool:
-            node.spool.was_locked = True
         follows_other_task = self._exclusive_task_indexes.get(node.path, node.task_index) != node.task_index
-        if (follows_other_task or not self._nodes.is_current(node)) and not node.is_unlinked:
-            if spools := [each.spool for each in self._list_handles(node) if each.spool]:
-                spools[0].reload_unused_content()
-            else:
-                handle.is_stale = not self._refresh_readers(node)
-                body = abi.INVAL_INODE_OUT.pack(node.id)
-                header = abi.OUT_HEADER.pack(abi.OUT_HEADER.size + len(body), abi.NOTIFY_INVAL_INODE, 0)
-                os.write(self.device_descriptor, header + body)
+        is_replaced = latest_id not in (None, node.get_base_id())
+        if (is_replaced or follows_other_task or not self._nodes.is_current(node)) and not node.is_unlinked:
+            self._refresh_content(handle)
         if lock.lock_type == fcntl.F_WRLCK:
             self._exclusive_task_indexes[node.path] = node.task_index
             if not was_exclusive:
@@ -370,9 +373,20 @@ class OpenFiles:
                 self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=False)
         return []
 
-    def _refresh_readers(self, node: Node) -> bool:
-        """Move `node` to the latest content, unless that would change it under a reader that uses no lock."""
-        is_pinned = any(each.has_read and not each.has_locked for each in self._list_handles(node))
+    def _refresh_content(self, handle: _Handle) -> None:
+        """Move the handle's node to the latest content, unless that changes it under a reader that uses no lock."""
+        handles = self._list_handles(node := handle.node)
+        is_pinned = any(each.has_read and not each.has_locked for each in handles)
+        if spools := [each.spool for each in handles if each.spool]:
+            if not spools[0].reload_unchanged_content(is_pinned=is_pinned):
+                return
+        else:
+            handle.is_stale = not self._refresh_readers(node, is_pinned=is_pinned)
+        body = abi.INVAL_INODE_OUT.pack(node.id)
+        header = abi.OUT_HEADER.pack(abi.OUT_HEADER.size + len(body), abi.NOTIFY_INVAL_INODE, 0)
+        os.write(self.device_descriptor, header + body)
+
+    def _refresh_readers(self, node: Node, *, is_pinned: bool) -> bool:
         if (current_node := self._nodes.find_node(node.path)) and current_node.is_being_written:
             node.spool = node.spool if is_pinned else current_node.spool
             return not is_pinned

@@ -1,4 +1,7 @@
-"""`flock` and `fcntl` locks by path. The kernel's own apply to one inode, and each version and task has its own."""
+"""`flock` and `fcntl` locks by path. The kernel's own apply to one inode, and each version and task has its own.
+
+A lock on an output also needs the grant of the broker, which knows those of the other mounts.
+"""
 
 import contextlib
 import errno
@@ -6,17 +9,22 @@ import fcntl
 import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from costage.access.mount import abi
 from costage.access.mount.channel import FuseRequest
+from costage.access.mount.lock_lease import INTERRUPT_POLL_INTERVAL, LockLease
 from costage.access.mount.nodes import Node
-from costage.client.session import current_caller_check
+from costage.client.session import Session, current_caller_check
+from costage.model.paths import is_output_path
+from costage.protocol.locks import LockReply, PathLock, has_wait_cycle
 
 _RELEASE_TIMEOUT = 0.5
 """`close` returns before its RELEASE is handled, so a non-blocking request waits this long for a conflict to end."""
-_INTERRUPT_POLL_INTERVAL = 0.05
+_MAX_RETRY_DELAY = 1.0
+_CLOSE_TIMEOUT = 10.0
+"""Programs unlock a file before the `close` that saves their update. Other mounts stay excluded for up to this long."""
 
 
 class FileLock(NamedTuple):
@@ -34,19 +42,52 @@ class FileLock(NamedTuple):
         has_common_bytes = self.first_offset <= other.last_offset and other.first_offset <= self.last_offset
         return (has_same_path or self.node is other.node) and has_common_bytes and self.is_flock == other.is_flock
 
+    def build_path_lock(self) -> PathLock:
+        is_exclusive, is_flock = self.lock_type == fcntl.F_WRLCK, bool(self.is_flock)
+        return PathLock(self.node.path, self.owner_id, self.first_offset, self.last_offset, is_exclusive, is_flock)
+
+    def has_unsaved_update(self) -> bool:
+        spool = self.node.spool
+        return self.lock_type == fcntl.F_WRLCK and self.node.is_being_written and bool(spool and spool.is_update)
+
 
 def decode_lock(request: FuseRequest, node: Node) -> FileLock:
     return FileLock(node, *abi.LOCK_IN.unpack_from(request.body))
 
 
+def _build_deadlock_error(lock: FileLock) -> OSError:
+    return OSError(errno.EDEADLK, f"the lock on {lock.node.path} would cause a deadlock")
+
+
 class LockTable:
     """Thread-safe."""
 
-    def __init__(self) -> None:
+    def __init__(self, session: Session, is_job_input: Callable[[str], bool]) -> None:
+        self._is_job_input = is_job_input
         self._has_changed = threading.Condition()
         self._locks: list[FileLock] = []
         self._blocked_locks: list[FileLock] = []
         """The blocking `fcntl` requests that wait. Linux detects no deadlock between `flock` locks either."""
+        self._close_deadlines: dict[FileLock, float] = {}
+        """The released locks with an unsaved update."""
+        self._lease = LockLease(session, self._list_leased_locks)
+
+    def _needs_lease(self, lock: FileLock) -> bool:
+        """Nobody can change an archive file or a job's input, so their readers need not wait out an outage."""
+        return is_output_path(lock.node.path) and not (lock.node.is_unlinked or self._is_job_input(lock.node.path))
+
+    def _list_leased_locks(self) -> tuple[list[PathLock], list[PathLock]]:
+        with self._has_changed:
+            self._close_deadlines = {
+                lock: deadline
+                for lock, deadline in self._close_deadlines.items()
+                if time.monotonic() < deadline and lock.has_unsaved_update()
+            }
+            held_locks, blocked_locks = (
+                [lock.build_path_lock() for lock in locks if self._needs_lease(lock)]
+                for locks in ([*self._locks, *self._close_deadlines], self._blocked_locks)
+            )
+            return held_locks, blocked_locks
 
     def _iterate_conflicts(self, lock: FileLock) -> Iterator[FileLock]:
         for other in self._locks if lock.lock_type != fcntl.F_UNLCK else ():
@@ -55,8 +96,22 @@ class LockTable:
                 yield other
 
     def find_conflict(self, lock: FileLock) -> FileLock | None:
+        """Another mount's lock has the process id 0."""
         with self._has_changed:
-            return next(self._iterate_conflicts(lock), None)
+            if (conflict := next(self._iterate_conflicts(lock), None)) or not self._needs_lease(lock):
+                return conflict
+        while True:
+            with self._lease.serialize_requests():
+                reply = self._lease.send_update(lock.build_path_lock(), is_query=True)
+            if reply.is_granted:
+                return None
+            if other := reply.conflict:
+                lock_type = fcntl.F_WRLCK if other.is_exclusive else fcntl.F_RDLCK
+                return FileLock(
+                    lock.node, 0, other.owner_id, other.first_offset, other.last_offset, lock_type, 0, False
+                )
+            current_caller_check.get()(False)
+            time.sleep(_MAX_RETRY_DELAY)
 
     def has_lock(self, handle_id: int) -> bool:
         with self._has_changed:
@@ -68,40 +123,72 @@ class LockTable:
 
     def _would_deadlock(self, lock: FileLock) -> bool:
         """Return whether a holder of a conflicting lock waits, directly or not, for the owner of `lock`."""
-        requests, owner_ids = [lock], set[int]()
-        for request in requests:
-            new_ids = {other.owner_id for other in self._iterate_conflicts(request)} - owner_ids
-            owner_ids |= new_ids
-            requests += [each for each in self._blocked_locks if each.owner_id in new_ids]
-        return lock.owner_id in owner_ids
 
-    def set_lock(self, lock: FileLock, *, is_blocking: bool) -> None:
-        deadline = math.inf if is_blocking else time.monotonic() + _RELEASE_TIMEOUT
-        with self._has_changed, contextlib.ExitStack() as stack:
-            if lock.is_flock:
-                self._remove_range(lock)  # Otherwise two upgrades of shared locks would deadlock.
-            elif is_blocking:
-                if self._would_deadlock(lock):
-                    raise OSError(errno.EDEADLK, f"the lock on {lock.node.path} would cause a deadlock")
-                self._blocked_locks.append(lock)
-                stack.callback(self._blocked_locks.remove, lock)
-            while other := self.find_conflict(lock):
-                if time.monotonic() > deadline:
-                    raise OSError(errno.EAGAIN, f"process {other.process_id} has locked {lock.node.path}")
-                current_caller_check.get()(False)
-                self._has_changed.wait(_INTERRUPT_POLL_INTERVAL)
-            self._remove_range(lock)
-            if lock.lock_type != fcntl.F_UNLCK:
-                self._locks.append(lock)
+        def list_blocker_ids(owner_id: int) -> list[int]:
+            requests = [each for each in self._blocked_locks if each.owner_id == owner_id]
+            return [other.owner_id for request in requests for other in self._iterate_conflicts(request)]
+
+        blocker_ids = (other.owner_id for other in self._iterate_conflicts(lock))
+        return has_wait_cycle(lock.owner_id, blocker_ids, list_blocker_ids)
+
+    def set_lock(self, lock: FileLock, *, is_blocking: bool) -> int | None:
+        """Return the content id that the path had when the broker granted the lock, if any."""
+        with contextlib.ExitStack() as stack:
+            with self._has_changed:
+                # Two upgrades of shared `flock` locks would deadlock if they kept those.
+                if lock.is_flock or lock.lock_type == fcntl.F_UNLCK:
+                    self._remove_range(lock)
+                elif is_blocking:
+                    if self._would_deadlock(lock):
+                        raise _build_deadlock_error(lock)
+                    self._blocked_locks.append(lock)
+                    stack.callback(self._remove_blocked_lock, lock)
+            return None if lock.lock_type == fcntl.F_UNLCK else self._acquire_lock(lock, is_blocking=is_blocking)
+
+    def _remove_blocked_lock(self, lock: FileLock) -> None:
+        with self._has_changed:
+            self._blocked_locks.remove(lock)
+            if lock not in self._locks:
+                self._lease.request_renewal()
+
+    def _acquire_lock(self, lock: FileLock, *, is_blocking: bool) -> int | None:
+        started_at, deadline = time.monotonic(), math.inf
+        while not (reply := self._try_lock(lock)).is_granted:
+            if reply.is_deadlock:
+                raise _build_deadlock_error(lock)
+            now = time.monotonic()
+            if reply.conflict and not is_blocking and now > (deadline := min(deadline, now + _RELEASE_TIMEOUT)):
+                raise OSError(errno.EAGAIN, f"another process has locked {lock.node.path}")
+            current_caller_check.get()(False)
+            with self._has_changed:
+                delay = 0.0 if any(self._iterate_conflicts(lock)) else min((now - started_at) / 8, _MAX_RETRY_DELAY)
+                self._has_changed.wait(max(delay, INTERRUPT_POLL_INTERVAL))
+        return reply.content_id
+
+    def _try_lock(self, lock: FileLock) -> LockReply:
+        reply = LockReply(is_granted=True)
+        with contextlib.ExitStack() as stack:
+            with self._has_changed:
+                conflict = next(self._iterate_conflicts(lock), None)
+            if not conflict and self._needs_lease(lock):
+                stack.enter_context(self._lease.serialize_requests())
+                reply = self._lease.send_update(lock.build_path_lock())
+            with self._has_changed:
+                if conflict := conflict or next(self._iterate_conflicts(lock), None):
+                    return LockReply(conflict=conflict.build_path_lock())
+                if reply.is_granted:
+                    current_caller_check.get()(False)  # A killed caller's handle may be released already.
+                    self._remove_range(lock)
+                    self._locks.append(lock)
+        return reply
 
     def release_locks(self, node: Node, *, handle_id: int | None = None, owner_id: int | None = None) -> None:
         with self._has_changed:
-            self._locks = [
-                each
-                for each in self._locks
-                if each.node is not node or (each.handle_id != handle_id and each.owner_id != owner_id)
-            ]
-            self._has_changed.notify_all()
+            for lock in [each for each in self._locks if each.node is node]:
+                if lock.handle_id == handle_id or lock.owner_id == owner_id:
+                    self._remove_range(lock)
+            if any(each.node is node for each in self._close_deadlines):
+                self._lease.request_renewal()
 
     def _remove_range(self, lock: FileLock) -> None:
         remaining_locks = []
@@ -109,6 +196,9 @@ class LockTable:
             if other.owner_id == lock.owner_id and other.overlaps(lock):
                 remaining_locks.append(other._replace(last_offset=lock.first_offset - 1))
                 remaining_locks.append(other._replace(first_offset=lock.last_offset + 1))
+                if other.has_unsaved_update() and self._needs_lease(other):
+                    self._close_deadlines[other] = time.monotonic() + _CLOSE_TIMEOUT
+                self._lease.request_renewal()
             else:
                 remaining_locks.append(other)
         self._locks = [each for each in remaining_locks if each.first_offset <= each.last_offset]

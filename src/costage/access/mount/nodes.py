@@ -106,13 +106,13 @@ class Node:
         mode = stat.S_IFDIR | 0o555 if self.entry.is_directory else stat.S_IFREG | 0o444
         return mode | stat.S_IWUSR * is_output_path(self.path) | stat.S_ISVTX * (not self.is_complete)
 
-    def encode_attributes(self) -> bytes:
+    def encode_attributes(self, mode: int | None = None) -> bytes:
         size = self.get_size()
         seconds, nanoseconds = divmod(int(get_modification_time(self.entry) * 1e9), 10**9)
         times = [seconds] * 3 + [nanoseconds] * 3
         owner = os.getuid(), os.getgid()
         return abi.ATTRIBUTES.pack(
-            self.inode_number, size, -(-size // 512), *times, self.get_mode(), 1, *owner, _PREFERRED_IO_SIZE
+            self.inode_number, size, -(-size // 512), *times, mode or self.get_mode(), 1, *owner, _PREFERRED_IO_SIZE
         )
 
     def encode_entry(self, *, is_job_input: bool = False) -> bytes:

@@ -176,7 +176,8 @@ class _Operations:
 
     def _get_attributes(self, request: FuseRequest) -> Reply:
         node = self._nodes.get_node(request.node_id)
-        return [abi.ATTR_OUT.pack(node.get_cache_time()), node.encode_attributes()]
+        mode = self._files.get_visible_mode(request.thread_id, node)
+        return [abi.ATTR_OUT.pack(node.get_cache_time()), node.encode_attributes(mode)]
 
     def _set_attributes(self, request: FuseRequest) -> Reply:
         """Only the size and the sticky bit are stored. The rest is accepted, so that `cp -p` and `tar` succeed."""

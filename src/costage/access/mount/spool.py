@@ -44,6 +44,9 @@ class OutputSpool:
         self.is_discarded = False
         """Some content is lost, so nothing more is saved."""
         self.is_unlinked = self.was_locked = False
+        self.has_checkpoint = False
+        """The version that this spool last saved is incomplete."""
+        self.has_author_seen_sticky_bit = False
         self.incomplete_source_sizes: set[int] = set()
         """The sizes of the incomplete files that a writer was reading. Content of such a size counts as a copy."""
         self._is_marked_incomplete = False
@@ -77,6 +80,11 @@ class OutputSpool:
         """Whether the version that was last saved has another writer's bytes."""
         return self._uploader.has_diverged
 
+    @property
+    def is_update(self) -> bool:
+        """Whether another writer's save would make that of this content fail."""
+        return self.get_base_id() is not None and not self._uploader.is_append_only
+
     def get_base_id(self) -> int | None:
         return self._uploader.expected_content_id
 
@@ -87,7 +95,7 @@ class OutputSpool:
             if base_id is None and self.is_unfinished:
                 return  # Another descriptor is replacing the output.
             if content_id not in (latest_id if base_id is None else base_id, *self._saved_content_ids):
-                message = "another client has saved it since it was read under a lock, which excludes only this mount"
+                message = "another client has saved it since it was read under a lock"
                 self._session.fail_task(message := f"cannot change {self._uploader.path}: {message}")
                 raise VersionConflictError(message)
             if base_id is None:
@@ -108,12 +116,18 @@ class OutputSpool:
         with self._lock:
             return content_id in self._saved_content_ids and not self.has_diverged
 
-    def reload_unused_content(self) -> None:
-        """Another task may have saved a version between this spool's open and its lock."""
+    def reload_unchanged_content(self, *, is_pinned: bool) -> bool:
+        """Load the version that a lock's previous holder has saved, and return whether that was possible.
+
+        `is_pinned` tells that a reader without a lock depends on the present content.
+        """
         with self._lock:
-            if self._may_overwrite and not (self._was_read or self._was_written or self.is_unlinked):
-                with self._discard_on_error():
-                    self.load_latest_content()
+            has_changes = self.is_unfinished and (self._was_written or not self._may_overwrite)
+            if has_changes or is_pinned or self.is_unlinked:
+                return False
+            with self._discard_on_error():
+                self.load_latest_content()
+            return True
 
     def create_content(self) -> None:
         """Start an output that did not exist at its lookup. An exclusive creation has a check of its own."""
@@ -200,6 +214,8 @@ class OutputSpool:
             if (is_complete or accepts_appends) and not self.has_diverged:
                 self._uploader.set_base(output.content_id, output.size)
         self._has_unsaved_changes, self._looks_complete, self.is_replacement = False, is_complete, False
+        self.has_checkpoint = not is_complete
+        self.has_author_seen_sticky_bit &= self.has_checkpoint
 
     def save_checkpoint(self, *, accepts_appends: bool = False) -> None:
         with self._lock:
@@ -209,7 +225,11 @@ class OutputSpool:
 
     def handle_close(self, thread_id: int, file_identity: tuple[int, int]) -> None:
         # A killed process must not wait for the lock, which a save holds for as long as the site is isolated.
-        match action := self.writers.classify_close(thread_id, file_identity, is_shared=self.writer_count > 1):
+        action = self.writers.classify_close(thread_id, file_identity, is_shared=self.writer_count > 1)
+        # The failed creator of a lock file leaves no partial content, and the next process must be able to open it.
+        if action is CloseAction.LEAVE_INCOMPLETE and self.was_locked and not self._was_written:
+            action = CloseAction.COMPLETE
+        match action:
             case CloseAction.DISCARD:
                 self.is_discarded |= self.is_unfinished
             case CloseAction.CHECKPOINT | CloseAction.SHARED_CHECKPOINT:

@@ -9,6 +9,10 @@ import os
 import threading
 
 from costage.access.mount.processes import find_write_descriptors, get_exit_status, get_process_id, list_ancestors
+from costage.model.processes import get_program_name
+
+_PREDICATE_PROGRAMS = ("[", "test", "expr", "cmp", "diff", "grep", "zgrep", "which", "pgrep", "pidof")
+"""Their exit status 1 means "false", and an error has a higher one."""
 
 
 class CloseAction(enum.Enum):
@@ -69,6 +73,13 @@ class Writers:
             self._holder_ids.add(self._writer_ids[thread_id])
             self._dismiss_failures(self._writer_ids[thread_id])
 
+    def _is_false_condition(self, process_id: int, exit_status: int | None) -> bool:
+        if exit_status != 1:
+            return False
+        name = get_program_name(process_id)
+        # `false > output` is a failed program.
+        return name in _PREDICATE_PROGRAMS or (name == "false" and bool(self._writer_ids))
+
     def classify_close(self, thread_id: int, file_identity: tuple[int, int], *, is_shared: bool) -> CloseAction:
         """`is_shared` tells that the output has been opened for writing more than once."""
         with self._lock:
@@ -85,6 +96,8 @@ class Writers:
             for process_id, status in (statuses | {closer_id: exit_status}).items():
                 if status and process_id in author_ids:
                     self._has_failed = True
+                elif self._is_false_condition(process_id, status):
+                    continue
                 elif status and (self._is_redirection or (status < 0 and is_for_children)):
                     ancestor_ids = list_ancestors(process_id)
                     self._unhandled_failures += [ancestor_ids] if ancestor_ids else []
