@@ -11,4 +11,5 @@ recalls that it inherits to the oldest job that needs each file.
 
 **Test.** tests/unit/scheduler/test_recall_charges.py.
 
-**Cost.** A request that had no cache space yet at a failover is charged a second time.
+**Notes.** A failover dropped the requests that still waited for cache space, but kept their charges. A charge now commits
+with its recall, and counts in memory until then.

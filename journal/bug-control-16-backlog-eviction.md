@@ -24,5 +24,19 @@ paths below, and reading the others. An allowance now limits the deferral of wai
 - A claimant evicted any later job's files if no booking used its site.
 - After eight overtakes, the jobs that held the claimed space could not run, so the cluster became idle.
 
-Outputs, a running job that has lost replicas, and the first job of an idle cluster can still evict a waiting job's last
-copy. In the last case every job would otherwise wait for the end of the window.
+With datasets of up to nearly all caches, 6 of 24 random backlogs in the cluster model still lost such files, without any fault.
+tests/unit/scheduler/test_retained_files.py has a case for each cause:
+
+| Cause | Fix |
+| --- | --- |
+| Claims kept runnable jobs waiting, so the cluster was idle, and the claimant evicted their files. | In an idle cluster, jobs that hold retained files ignore claims. The claimant evicts only after every job has been planned in vain. |
+| The caches filled with parts of datasets. | The banker's algorithm decides whether a part gets space. |
+| Eviction knew only the first 500 jobs, as of the latest round. | A column counts the waiting jobs' datasets, and each eviction checks it. |
+| The job's site was unreachable for a few seconds. | The claimant waits for `server_lost_timeout`. |
+| An output needed the space. | The files are first copied to another site. |
+
+So a stream of jobs on retained files can keep a claimant waiting for up to half of their recall window.
+
+**What no fix can cover.** If outputs or lost disks leave less space than the retained files take, or overlapping datasets fit
+in no order, some file must go, and a second recall within its window is forbidden. The same holds for a retained file that
+no job needs yet (K52): keeping it would only make the present reader wait instead of a possible later one.

@@ -28,7 +28,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | K48 | A job is newer than the restored backup. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
-| control 16, K52 | Outputs or repairs need the space, or an idle cluster's caches are full of parts of waiting datasets. A last copy is evicted, and its readers wait for the end of the recall window. | |
+| control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | |
 | K28 | A recall always fails with an unknown message before 16 KiB of data, or with any unknown REST error. The file is deferred until an operator acts. Several missing files of a remote archive are deferred until another is delivered. | |
 | outside 9, 11 | Only one file is requested while a remote archive calls every file missing, or a door answers with a page that is not HTML. The intact file fails for a recall window. | |
 | outside 24 | The format version in a ledger's header is damaged. The mover refuses to start. | |
@@ -48,12 +48,11 @@ None has a test yet.
 | K31 | A modified client sends its granted blocks to every server, and stores more than it declared. |
 | K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. |
 | K41 | Two users fill their default quotas, or one saves many tiny outputs. Others cannot save. |
-| K35 to K38, K40 | Jobs miss their rate: a sparse job that is too large for its disks is admitted and then revoked, a congested link is not probed, fills and repairs may hold 7/8 of a server's buffers, and a forwarded connection has no reservation. See also [speed](#speed). |
-| control 13 | A failover occurs while a requested file waits for cache space. Its recall is charged twice. |
+| K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, fills and repairs may hold 7/8 of a server's buffers, and a forwarded connection has no reservation. See also [speed](#speed). |
 | outside 4 | A file comes online between a poll and its cancellation. It is released, and a later request reads it again. |
 | copies_lost | A restarted mover logs the first reads of its orders as `copies_lost`. One real second recall with that cause, in a random history, was not reproduced. |
 | K39 | Submission accepts `--memory 9TB` at a site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
-| K42, K44 | A job on thousands of small cold files is told "now", and takes 26 s. A removed server's record stays. |
+| K44 | A removed server's record stays. |
 
 ## Checks
 
@@ -64,7 +63,6 @@ can no longer set up its trigger.
 
 A model reviewed the checks that had been loosened. Each of these can hide a bug:
 
-- K56: the test of overlapping datasets has a limit of two thirds, set after it measured 58%.
 - K57: `delayed_read` counts a copy only once a later write has committed.
 - K59: `_is_refused_append` lets histories accept `recovered-` names.
 - K60: the simulator's user has an unlimited quota.

@@ -115,7 +115,7 @@ class JobRun:
     def advance(self, now: float, duration: float, speed: float) -> None:
         """Run from `now` for `duration`, in which the workers get `speed` of the data rate that they need."""
         speed *= 1 - self.profile.wait_fraction
-        self._starved_time = (self._starved_time + duration) * (speed < 0.5)
+        self._starved_time = (self._starved_time + duration) * (speed * self._job.rate < 0.5 * self.plan.rate)
         if self._starved_time > self.profile.starvation_timeout and not self._notices:
             self._notices = (Notice(NoticeKind.REVOKED, "starved", f"a worker got {speed:.0%} of its rate"),)
         self._read_size += speed * duration * sum(self.sum_rates().values())

@@ -184,6 +184,7 @@ class AgentService:
             jobs=self._jobs.reports,
             leased=self._leases.list_leased_replicas(self._site),
             usable_cpu_count=self._jobs.usable_cpu_count,
+            host_memory_size=self._jobs.host_memory_size,
             compute_error=self._jobs.compute_error,
             saved_segment_id=self._follower.saved_segment_id,
         )

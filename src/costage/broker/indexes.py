@@ -3,6 +3,7 @@
 import contextlib
 
 from costage.broker.cache.replica_index import ReplicaColumns
+from costage.broker.cache.waiting_files import WaitingFiles
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.inputs import JobInputs
 from costage.broker.tape.queue import TapeQueue
@@ -19,6 +20,7 @@ class StateIndexes:
         self.context = BrokerContext(config, state, namespace, now)
         self.replicas = ReplicaColumns(self.context)
         self.inputs = JobInputs(self.context, self.replicas)
+        self.waiting_files = WaitingFiles(state, self.replicas)
         self.tape = TapeQueue(self.context)
         # The first write to each page of a column is slow, so it happens now and not in a failover.
         self.begin_term(now)

@@ -58,7 +58,7 @@ class Scheduler:
     def __init__(self, indexes: StateIndexes, now: float) -> None:
         self._context, self.index, self._tape = context, index, tape = indexes.context, indexes.replicas, indexes.tape
         self.cache = CacheSpace(context, index, EvictionOrder(index, tape.get_drives, tape.max_wait_time))
-        self.inputs = indexes.inputs
+        self.inputs, self._waiting_files = indexes.inputs, indexes.waiting_files
         self.stager = Stager(context, index, self.cache)
         self._quotas = RecallQuotas(context, index)
         self._dispatcher = RecallDispatcher(context, index, tape, self.stager)
@@ -106,7 +106,10 @@ class Scheduler:
         self, handler: Callable[[float, Identity, Any], Any], now: float, identity: Identity, request: Any
     ) -> Any:
         self._load_plans(now)
-        return handler(now, identity, request)
+        reply = handler(now, identity, request)
+        if not self._context.is_read_only:
+            self._quotas.commit_charges(now)
+        return reply
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, JobStatus) and new.state not in _BOOKED_STATES:
@@ -171,12 +174,13 @@ class Scheduler:
         )
         booker = Booker(context, index, lifecycle, self._space, self._quotas, self._costs, timeline)
         queue_order = self._complete_round.queue_order if self._complete_round else None
-        return PlanningRound(decider, booker, self._supervisor, self._feasibility, queue_order)
+        return PlanningRound(decider, booker, self._supervisor, self._feasibility, self._waiting_files, queue_order)
 
     def get_total_rate(self, site: str, total_size: int) -> float:
         return self._feasibility.get_total_rate(site, total_size)
 
     def check_job(self, job_input: JobInput) -> None:
+        self._feasibility.check_memory_size(job_input.job)
         if reason := self._feasibility.find_refusal(job_input) or self._gate.find_refusal(
             job_input, self._table.find_needed_files(job_input)
         ):
@@ -207,6 +211,10 @@ class Scheduler:
             del self._backfill_ids[job_id]
 
     def handle_tick(self, now: float) -> None:
+        self._run_steps(now)
+        self._quotas.commit_charges(now)
+
+    def _run_steps(self, now: float) -> None:
         # Every step is level-triggered, so the next tick repeats one that a loading catalog interrupts.
         with contextlib.suppress(UnavailableError):
             self._load_plans(now)
@@ -214,7 +222,7 @@ class Scheduler:
             self._requests.dependencies.handle_tick(now)
             if now >= self._next_staging_time or (not self._active and self._next_staging_time < math.inf):
                 self.cache.order.scan_chunk(now)
-                self.stager.handle_tick(now, is_idle=self._space.is_idle)
+                self.stager.handle_tick(now, is_idle=self._space.is_deadlocked)
                 self._prefetcher.feed_drives(now)
                 self._next_staging_time = math.inf  # Until a slice has run.
                 if self._active or self._context.is_tick_overdue():
@@ -235,6 +243,11 @@ class Scheduler:
         if self._table.release_pins():
             self.cache.invalidate_candidates()
 
+    def _get_oldest_plan_time(self) -> float:
+        jobs, plan_times = self._context.state.jobs, self._plan_times
+        job_ids = self._lifecycle.queued_ids | {claim.job_id for claim in self._space.claims.values()} & jobs.keys()
+        return min((plan_times.get(job_id, jobs[job_id].submitted_at) for job_id in job_ids), default=math.inf)
+
     def _start_round(self, now: float) -> None:
         self._round_start_time, self._next_round_time = now, now + PLANNING_INTERVAL
         self._next_search_time = min(self._next_search_time, now + PLANNING_INTERVAL / 2)
@@ -251,7 +264,7 @@ class Scheduler:
             )
         self.stager.full_sites.clear()
         self._supervisor.relieve_outputs(now, self._space, self.stager)
-        self._space.measure_activity(now)
+        self._space.measure_activity(now, self._get_oldest_plan_time)
         self._space.begin_round()
         planning_round = self._create_round(now)
         self._active = planning_round, planning_round.iterate_steps(self._plan_times)

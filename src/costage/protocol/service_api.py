@@ -117,6 +117,8 @@ class AgentReport(ChangeRequest[AgentReply], frozen=True):
     """Sealed replicas that, as of `sequence`, lack a block that their layout assigns to a server."""
     usable_cpu_count: int | None = None
     """The CPUs, busy or idle, of the compute nodes in service; None if the compute backend does not know."""
+    host_memory_size: int | None = None
+    """The memory of the host that runs the workers; None if the compute backend chooses among several."""
     compute_error: str = ""
     """What endangers or prevents launches, such as a full file system."""
     saved_segment_id: str = ""

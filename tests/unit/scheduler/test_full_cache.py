@@ -132,11 +132,11 @@ def test_queue_of_twice_the_cache_keeps_drives_or_slots_busy(create_model):
     assert run_jobs(model, job_ids, max_idle_time=2) < 0.02 * (model.now - start_time)
 
 
-def test_first_of_many_scattered_datasets_starts_before_two_thirds_of_them_are_staged(create_model):
+def test_first_of_many_scattered_datasets_starts_before_half_of_them_are_staged(create_model):
     model = create_model(dict.fromkeys("abcd", 40), tape=Tape(drives=1, rate=50e6))
     job_ids = [model.submit(f"/data/*/*[{digit}{digit + 1}]", user=f"user{digit}") for digit in range(9)]
     model.advance_until(lambda: any(model.state.job_statuses[job_id].started_at for job_id in job_ids))
-    assert model.summarize_tape().distinct_size < 2 / 3 * 160 * 50e6
+    assert model.summarize_tape().distinct_size < 1 / 2 * 160 * 50e6
 
 
 def test_buffered_files_leave_a_spool_whose_disk_is_smaller_than_configured(create_model):

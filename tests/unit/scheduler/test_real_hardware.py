@@ -1,12 +1,15 @@
 """Seeks, a shared library, hard disks and congested links."""
 
 import pytest
+from msgspec.structs import replace
 
+from benchmarks.goodput.workload import File
+from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
 from benchmarks.simulation.tape import MountPolicy
 from costage.model.errors import JobRefusedError
-from costage.model.jobs import JobKind
+from costage.model.jobs import JobKind, JobSpec
 from costage.protocol.job_api import CancelJob
-from costage.testbed.topology import LinkConditions, Server, Site, Tape
+from costage.testbed.topology import LinkConditions, Server, Site, Tape, Topology
 
 HOSTS = (Server(count=20, capacity=10**9, rate=200e6, disks_per_host=4),)
 
@@ -80,10 +83,29 @@ def test_sparse_jobs_are_admitted_by_measured_disk_time_and_survive_a_host(disk_
         assert not any(task.wait_time for task in disk_model.runs[job_id].exited.values())
 
 
-def test_job_that_the_disks_starved_is_told_its_deliverable_rate(disk_model):
-    disk_model.wait_for_state(submit_reader(disk_model, 50), "revoked")
+def test_job_that_exceeds_the_disks_is_told_its_deliverable_rate_before_it_starves(disk_model):
+    [notice] = disk_model.wait_for_state(submit_reader(disk_model, 50), "completed").notices
+    assert (notice.kind, notice.rate) == ("rate_reduced", pytest.approx(1.44e9 / 50 / 10, rel=0.2))
     [notice] = disk_model.wait_for_state(submit_reader(disk_model, 50), "running").notices
     assert (notice.kind, notice.rate) == ("rate_reduced", pytest.approx(1.44e9 / 50 / 10))
+
+
+def test_estimate_counts_the_overhead_of_small_files():
+    files = [File(f"/data/{index}", 1000, "T0", index) for index in range(3000)]
+    model = ClusterModel(build_model_config(Topology(tape=Tape(mount_time=0.1, seek_time=0.01))), files)
+    view = model.submit_job(JobSpec(("/data",), ("true",), site="east", worker_count=1, rate=1e6), 1, "demo")
+    assert view.estimated_start > model.now + 10
+
+
+def test_worker_with_more_memory_than_any_host_is_refused(create_model):
+    model = create_model({"a": 1})
+    reports = model.core.context.agent_reports
+    for site, size in (("east", 10**9), ("west", 4 * 10**9)):
+        reports[site] = replace(reports[site], host_memory_size=size)
+    for site, size in (("east", 2 * 10**9), ("any", 9 * 10**12)):
+        with pytest.raises(JobRefusedError, match="of memory, but hosts have 1 GB at east"):
+            model.submit("/data/a", site=site, memory_size=size)
+    model.run_job("/data/a", site="west", memory_size=2 * 10**9)
 
 
 def test_no_job_is_launched_onto_the_link_that_starved_another(create_model):

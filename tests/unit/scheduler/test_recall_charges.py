@@ -6,6 +6,7 @@ from costage.model.records import UserPolicy
 from costage.protocol.admin_api import SetUserPolicy
 from costage.protocol.job_api import CancelJob
 from costage.testbed.topology import Tape
+from tests.unit.scheduler.test_full_cache import ONE_CACHE_SITES
 
 
 @pytest.mark.parametrize("has_failover", [False, True])
@@ -22,3 +23,14 @@ def test_cancellation_refunds_the_files_that_were_not_read(create_model, has_fai
     assert sum(charge.size for charge in model.state.recall_charges.values()) == model.summarize_tape().distinct_size
     model.wait_for_state(model.submit("/data/b"), "completed", timeout=100)
     assert sum(charge.size for charge in model.state.recall_charges.values()) == 400 * 10**6
+
+
+def test_request_that_waits_for_cache_space_during_a_failover_is_charged_once(create_model):
+    model = create_model({"a": 74, "b": 10}, sites=ONE_CACHE_SITES, recall_window=86400)
+    model.run_job("/data/a")
+    model.network.latency = 2
+    job_id = model.submit("/data/b")
+    model.advance_until(model.core.scheduler.stager.count_pending_replicas)
+    model.restart_broker()
+    model.wait_for_state(job_id, "completed")
+    assert sum(charge.size for charge in model.state.recall_charges.values()) == model.summarize_tape().distinct_size

@@ -183,7 +183,9 @@ class BestEffortStager:
         end = max(tape.estimate_ends({get_cartridge(file): CartridgeLoad(file.size, 0)}, {}), default=now)
         return StagingEstimate(f"a recall of {format_size(file.size)} from tape", max(end - now, 0))
 
-    def copy_replicas(self, now: float, source_site: str, file_ids: list[int]) -> None:
+    def copy_replicas(
+        self, now: float, source_site: str, file_ids: list[int], allowance: Allowance = UNRETAINED
+    ) -> None:
         """Request a replica at another site for the next batch of those files that have no transfer under way."""
         index, all_ids = self._index, np.array(file_ids, np.int64)
         idle_ids = all_ids[(index.get_filling(all_ids) | index.pending[all_ids]) & index.get_live_mask() == 0].tolist()
@@ -191,7 +193,7 @@ class BestEffortStager:
         for file in self._context.namespace.get_files(itertools.islice(idle_ids, _COPY_BATCH_SIZE)).values():
             for site in sites:
                 is_candidate = not index.sealed[file.file_id] & index.site_bits[site]
-                if is_candidate and self._request_spare_replicas(now, site, [file]):
+                if is_candidate and self._request_spare_replicas(now, site, [file], allowance):
                     break
 
     def redirect_recalls(self, now: float) -> None:

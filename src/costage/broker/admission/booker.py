@@ -179,14 +179,17 @@ class Booker:
         )
         self.lifecycle.add_notices(self.timeline.now, booking.job.job_id, [notice])
 
-    def launch_job(self, booking: Booking, decision: Decision) -> None:
-        job, now = booking.job, self.timeline.now
-        if (rate := self.costs.compute_deliverable_rate(decision.staging.proposal)) < job.rate:
+    def limit_rate(self, booking: Booking, proposal: Proposal) -> None:
+        """Lower the job's rate, with a notice, if its workers would starve on the disks of `proposal`."""
+        if (rate := self.costs.compute_deliverable_rate(proposal)) < booking.job.rate:
             text = f"at its command's measured cost, the disks give each worker at most {format_rate(rate)}"
-            self.lifecycle.add_notices(
-                now, job.job_id, [Notice(NoticeKind.RATE_REDUCED, str(WaitCause.DISK_TIME), text, rate)]
-            )
-            booking.plan = replace(booking.plan, rate=rate)
+            notice = Notice(NoticeKind.RATE_REDUCED, str(WaitCause.DISK_TIME), text, rate)
+            self.lifecycle.add_notices(self.timeline.now, booking.job.job_id, [notice])
+            self.lifecycle.table.commit_plan(booking, replace(booking.plan, rate=rate))
+
+    def launch_job(self, booking: Booking, decision: Decision) -> None:
+        now = self.timeline.now
+        self.limit_rate(booking, decision.staging.proposal)
         booking.started_at, booking.plan = now, replace(booking.plan, admission_order=self.lifecycle.table.take_order())
         if decision.window:
             self.grant_tasks(booking, decision.window, decision.width)

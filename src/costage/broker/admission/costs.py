@@ -174,6 +174,11 @@ class CostModel:
         own_fraction = fraction * self.get_cost(job).disk_factor / self._costs[key].disk_factor
         return job.rate * (fraction if self._has_starved(key) or 2 * own_fraction < 1 else 1)
 
+    def is_newly_measured(self, now: float, booking: Booking) -> bool:
+        """Return whether the job's cost is that of its first reads. A later rise may be a fault of the disks."""
+        meter = self._meters.get(booking.job.job_id)
+        return bool(meter and now < meter.started_at + _MAX_AVERAGING_TIME and self.get_measured_cost(booking.job))
+
     def _compute_start_count(self, job: Job, site: str, disk_count: float) -> float:
         """What the job's own earlier runs do not confirm may take the reserve for a host's failure."""
         forecast, own_cost = self._forecast, self._costs.get(_list_keys(job)[0], ReadCost())

@@ -17,7 +17,7 @@ from costage.broker.admission.proposer import Proposer, Staging
 from costage.broker.admission.recall_gate import RecallGate
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline, get_start_duration, get_task_time_limit
-from costage.broker.cache.eviction import UNPINNED, Allowance
+from costage.broker.cache.eviction import RECALLABLE, UNPINNED, Allowance
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, BookingTable, Proposal, build_proposal
@@ -174,14 +174,14 @@ class Decider:
             decision if is_final else self._try_remote_start(proposal.job_input, proposal.site, is_stalled) or decision
         )
 
-    def _list_last_allowances(self, job: Job, site: str, urgency: int) -> list[Allowance]:
+    def _list_last_allowances(self, job_input: JobInput, site: str, urgency: int) -> list[Allowance]:
         """The claimant evicts the files of later jobs, if waiting for space is much slower than recalling them."""
-        tape, now = self.context.config.tape, self.timeline.now
+        job, tape, now = job_input.job, self.context.config.tape, self.timeline.now
         recall_time = tape.mount_time + job.total_size / tape.drive_rate
         if not (claim := next((each for each in self.space.claims.values() if each.job_id == job.job_id), None)):
-            return []
+            return [RECALLABLE] * self.space.may_ignore_claims(now, job_input)
         if self.space.is_idle:
-            return [UNPINNED]
+            return [RECALLABLE, *[UNPINNED] * self.space.is_deadlocked]
         if (wait_time := now - claim.claimed_at) <= recall_time:
             return []
         # The other jobs may be blocked themselves, so a wait is expected to take at least as long again.
@@ -230,7 +230,11 @@ class Decider:
             and self.index.is_recalling[proposal.job_input.file_ids[is_missing]].any()
         ):
             is_early = False
-        if not is_early or proposal.job.job_id in self.table.bookings:
+        if (
+            not is_early
+            or proposal.job.job_id in self.table.bookings
+            or self.space.may_ignore_claims(now, proposal.job_input)
+        ):
             return decision._replace(action=Action.ADMIT, staging=staging)
         resource, amount = next(iter(decision.demand.items()))
         reason = self.timeline.find_obstacle(proposal.job.job_id, 0, decision.demand) or WaitReason(
@@ -241,19 +245,24 @@ class Decider:
     def force_admission(self, plan: Proposal) -> Decision:
         return self._build_wait(plan, None)._replace(action=Action.ADMIT, staging=Staging(plan, UNPINNED))
 
+    def _may_request_all(self, job_input: JobInput, is_cold: Booleans) -> bool:
+        return self.gate.may_request_all(job_input, is_cold) or self.space.may_ignore_claims(
+            self.timeline.now, job_input
+        )
+
     def _decide_shares(self, plan: Proposal, urgency: int, promised_size: int) -> Decision:
         job_input, now = plan.job_input, self.timeline.now
         if obstacle := self.gate.find_obstacle(now, job_input, plan.sources > 0, promised_size):
             return self._build_wait(plan, *obstacle)._replace(needs_prefetch=self.gate.is_transient(now, obstacle))
         is_cold = self.index.find_cold_files(job_input.file_ids)
-        if is_cold.any() and not self.gate.may_request_all(job_input, is_cold):
+        if is_cold.any() and not self._may_request_all(job_input, is_cold):
             return self._wait_for_prefetch(plan, is_cold)
         if (is_missing := plan.find_missing_files(self.index)).any():
             # This spares the jobs far down the queue the search for space.
             decision = self._decide_admission(Staging(plan), is_missing)
             if decision.reason and decision.reason.code is WaitCause.SLOTS:
                 return decision
-        last_allowances = self._list_last_allowances(plan.job, plan.site, urgency)
+        last_allowances = self._list_last_allowances(job_input, plan.site, urgency)
         propose_staging = partial(self.proposer.propose_staging, now, job_input, plan.site)
         staging = propose_staging(self.timeline.capacities.__getitem__, *last_allowances)
         if staging and self._has_avoidable_remote_reads(staging.proposal):
@@ -301,7 +310,7 @@ class Decider:
         is_cold = is_needed & index.find_cold_files(job_input.file_ids)
         obstacle = self.gate.find_obstacle(now, job_input, is_needed, promised_size)
         needs_prefetch = bool(is_cold.any()) and (not obstacle or self.gate.is_transient(now, obstacle))
-        may_recall = needs_prefetch and not obstacle and self.gate.may_request_all(job_input, is_cold)
+        may_recall = needs_prefetch and not obstacle and self._may_request_all(job_input, is_cold)
         is_unreachable = (index.sealed[job_input.file_ids] > 0) & (index.get_reachable(job_input.file_ids) == 0)
         is_eligible = is_needed & ~is_unreachable & (~is_cold | may_recall | job_input.is_secondary & (not obstacle))
         get_capacity: Callable[[Resource], float] = partial(self._get_task_capacity, window, True)
@@ -313,7 +322,7 @@ class Decider:
         staging = self.proposer.extend_window(now, window, is_eligible, get_capacity)
         if not staging.proposal.uses:
             get_capacity = partial(self._get_task_capacity, window, False)
-            allowances = self._list_last_allowances(job, window.site, urgency)
+            allowances = self._list_last_allowances(job_input, window.site, urgency)
             staging = self.proposer.extend_window(now, window, is_eligible, get_capacity, *allowances)
         is_missing = is_needed & (staging.proposal.find_missing_files(index) | (staging.proposal.sources == 0))
         ready = self.proposer.select_tasks(staging.proposal, ~is_missing)

@@ -14,6 +14,8 @@ from costage.model.config import ClusterConfig
 
 _STAGING_LATENCY = 0.3
 """The commits and reports between a plan and its first transfer, and between its last transfer and the launch."""
+_FILE_TIME = 0.005
+"""To create, write and seal one replica, however small. Large files hide it."""
 _MIN_LINK_FRACTION = 0.05
 """Transfers get this part of a link even when reads have booked all of it, or when its forecast is briefly 0."""
 _FILL_FRACTION = 0.25
@@ -45,6 +47,7 @@ class StagingEstimator:
             return now
         is_on_tape, ends = is_missing & ~index.find_stored_files(job_input.file_ids), [now]
         fraction = 1 / job_input.count_readers(is_missing) if proposal.job.spec.files_per_task else 1
+        ends.append(now + fraction * _FILE_TIME * int(is_missing.sum()))
         if is_on_tape.any() and (fraction == 1 or (is_on_tape == is_missing).all()):
             is_recalling = index.is_recalling[job_input.file_ids]
             queued, new = (

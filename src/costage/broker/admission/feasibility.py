@@ -14,6 +14,7 @@ from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Proposal, build_proposal
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import WaitCause, WaitReason
+from costage.model.errors import JobRefusedError
 from costage.model.jobs import ANY_SITE, Job, JobKind
 from costage.model.records import ServerState
 from costage.model.striping.geometry import get_stored_size
@@ -69,6 +70,21 @@ class FeasibilityCheck:
             return None
         reason = self.explain_infeasibility(job_input)
         return reason if reason.code is WaitCause.SLOTS or not self.find_outage(job_input.job) else None
+
+    def check_memory_size(self, job: Job) -> None:
+        """Raise JobRefusedError if one worker exceeds every host. Slots bound the memory only with `slot_memory`."""
+        if not (size := job.spec.memory_size) or job.spec.kind is not JobKind.COMPUTE:
+            return
+        limits = {}
+        for site in map(self._context.config.get_site, self.list_sites(job.site)):
+            report = self._context.agent_reports.get(site.name)
+            if site.slots:
+                limits[site.name] = (report and not site.slot_memory and report.host_memory_size) or math.inf
+        if limits and size > max(limits.values()):
+            text = ", ".join(f"{format_size(limit)} at {name}" for name, limit in limits.items())
+            raise JobRefusedError(
+                f"job refused, as it can never fit: a worker needs {format_size(size)} of memory, but hosts have {text}"
+            )
 
     def find_closure(self, job_input: JobInput) -> WaitReason | None:
         """Return why an accepted job waits if an operator has since set the `slots` of its sites to 0."""

@@ -7,8 +7,9 @@ from collections import defaultdict
 
 import numpy as np
 
+from costage.broker.admission.deadlocks import DeadlockCheck
 from costage.broker.admission.read_model import FileGroup, PrefetchRequest, build_jobs, group_files
-from costage.broker.admission.space import SpacePlanner
+from costage.broker.admission.space import USABLE_FRACTION, SpacePlanner
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.staging import Stager
 from costage.broker.context import BrokerContext
@@ -28,8 +29,6 @@ _BUFFER_TIME = 30.0
 """The spools hold this much of each drive's streaming before it has cache space."""
 _DELIVERY_LEAD_TIME = 20.0
 """A buffered file gets its space this long before its planned use."""
-_USABLE_FRACTION = 0.85
-"""The part of all caches that the plan counts on. Uneven servers, outputs and second replicas take the rest."""
 _MAX_WAIT_FACTOR = 3
 """The plan may pass over the first job for this many of the times that a cartridge may wait."""
 _MODEL_INTERVAL = 2.0
@@ -103,6 +102,7 @@ class TapePrefetcher:
                     self._cartridges[job_input.job.job_id] = cartridges
                     self.cold_size += int(job_input.sizes[is_cold].sum())
                 file_count, cartridge_count = file_count + len(request.is_needed), cartridge_count + len(cartridges)
+        self._space.deadlock_check = DeadlockCheck(self._index, self._requests)
         if self._unserved_id not in self._cartridges:
             self._unserved_id = None
         waiting_ids = (each.job_input.job.job_id for each in self._requests if each.end_time is None)
@@ -141,7 +141,7 @@ class TapePrefetcher:
     def _start_search(self, now: float) -> None:
         """Continue the search on a model of the present state."""
         tape, requests, sites = self._context.config.tape, self._requests, list(self._index.site_bits)
-        capacity = _USABLE_FRACTION * sum(map(self._space.get_input_capacity, self._space.list_writable_sites(now)))
+        capacity = USABLE_FRACTION * sum(map(self._space.get_input_capacity, self._space.list_writable_sites(now)))
         site_times = [0.0] * len(sites)
         for position, request in enumerate(self._all_requests):
             job = request.job_input.job
@@ -172,7 +172,7 @@ class TapePrefetcher:
             list(map(self._get_latest_cartridge, movers)),
             site_times,
             capacity,
-            _USABLE_FRACTION * self._get_buffer_capacity(),
+            USABLE_FRACTION * self._get_buffer_capacity(),
             tape.drive_rate,
             tape.mount_time,
             tape.seek_time,

@@ -14,6 +14,7 @@ from costage.broker.admission.read_model import PrefetchRequest
 from costage.broker.admission.supervisor import Replanner
 from costage.broker.admission.timeline import get_start_duration
 from costage.broker.cache.replica_index import Booleans
+from costage.broker.cache.waiting_files import WaitingFiles
 from costage.broker.context import SILENCE_TIMEOUT
 from costage.broker.jobs.bookings import Booking, Proposal, SourceUse
 from costage.broker.jobs.inputs import JobInput
@@ -48,8 +49,10 @@ class PlanningRound:
         booker: Booker,
         supervisor: Replanner,
         feasibility: FeasibilityCheck,
+        waiting_files: WaitingFiles,
         previous_order: list[int] | None,
     ) -> None:
+        self._waiting_files = waiting_files
         self.decider, self._booker, self._supervisor, self._feasibility = decider, booker, supervisor, feasibility
         self._context, self._index, self._space = decider.context, decider.index, decider.space
         self._lifecycle, self._table, self.timeline = booker.lifecycle, decider.table, decider.timeline
@@ -173,8 +176,9 @@ class PlanningRound:
 
     def _update_eviction_order(self, job_ids: list[int]) -> Iterator[float]:
         queue, file_count, max_size = {}, 0, 0
-        for job_id in job_ids[:_LOOK_AHEAD_JOB_COUNT]:
-            if file_count < _LOOK_AHEAD_FILE_COUNT and self._is_planned(job_id):
+        for position, job_id in enumerate(job_ids):
+            is_front = position < _LOOK_AHEAD_JOB_COUNT and file_count < _LOOK_AHEAD_FILE_COUNT
+            if (is_front or job_id in self._table.bookings) and self._is_planned(job_id):
                 cost = 0.1 if job_id in self._table.inputs else _LOADING_COST
                 job, booking = self._context.state.jobs[job_id], self._table.bookings.get(job_id)
                 with self._isolate_job(job_id):
@@ -188,6 +192,8 @@ class PlanningRound:
                 yield cost * _estimate_work(job)
         self._urgencies = {job_id: len(queue) - position for position, job_id in enumerate(queue)}
         self._space.cache.order.set_queue(list(queue.values()), max_size)
+        for job_id in queue.keys() & self._table.bookings.keys():
+            self._waiting_files.release_job(job_id)
         self._space.cache.invalidate_candidates()
 
     def preview_job(self, job_input: JobInput) -> Assessment:
@@ -345,7 +351,7 @@ class PlanningRound:
                 now, site, f"job {job.job_id} needs {format_size(use.size)} of cache at {site}"
             )
         is_stable = not changing_names and plan.uses.keys() <= set(space.list_writable_sites(now))
-        if not (is_stable and space.is_idle and self.decider.gate.has_drives(now)):
+        if not (is_stable and space.is_deadlocked and self.decider.gate.has_drives(now)):
             space.claims[site].blocked_since = now
         elif not job.spec.files_per_task and space.has_space_after_moves(now, plan):
             self._booker.admit_job(self.decider.force_admission(plan))

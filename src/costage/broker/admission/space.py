@@ -2,10 +2,12 @@
 
 import math
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
+from costage.broker.admission.deadlocks import DeadlockCheck
 from costage.broker.cache.eviction import UNNEEDED, UNPINNED, Allowance
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.cache.space import CacheSpace, Contents
@@ -14,11 +16,13 @@ from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.jobs.bookings import Booking, BookingTable, Proposal
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import WaitCause, WaitReason
-from costage.broker.storage.space import OUTPUT_RESERVE
+from costage.broker.storage.space import OUTPUT_RESERVE, Integers
 from costage.model.striping.geometry import get_stored_size
 from costage.model.units import format_size
 
 _RETRY_FRACTION = 0.8
+USABLE_FRACTION = 0.85
+"""The part of all caches that plans count on. Uneven servers, outputs and second replicas take the rest."""
 MAX_OVERTAKE_COUNT = 8
 """Jobs that need no new space release some by running, so this many may pin replicas beside a claim."""
 
@@ -45,7 +49,7 @@ class SpacePlanner:
         self, context: BrokerContext, index: ReplicaColumns, cache: CacheSpace, stager: Stager, table: BookingTable
     ) -> None:
         self._context, self._index, self.cache, self._stager = context, index, cache, stager
-        self._bookings = table.bookings
+        self._bookings, self._find_needed = table.bookings, table.find_needed_files
         self.claims: dict[str, SpaceClaim] = {}
         self.allowances = Allowance(0, cache.order.short_deferral), UNNEEDED
         """In the order in which they are tried, each at all sites."""
@@ -61,7 +65,10 @@ class SpacePlanner:
         """The latest time at which that held, or no job waited for space."""
         self.is_idle = False
         """Whether it has not held for some time. Only a measurement sets this, so a stall of the broker does not."""
-        self._inactive_since = math.inf
+        self.is_deadlocked = False
+        """Whether no job could start in the idle cluster either. Only then may a job evict another's retained files."""
+        self._inactive_since = self._idle_since = math.inf
+        self.deadlock_check = DeadlockCheck(index, [])
 
     def list_writable_sites(self, now: float) -> list[str]:
         return [site for site in self._index.site_bits if self.cache.is_site_writable(now, site)]
@@ -71,7 +78,8 @@ class SpacePlanner:
             return True
         return bool((booking.proposal.sources & self._index.get_filling(booking.proposal.job_input.file_ids)).any())
 
-    def measure_activity(self, now: float) -> None:
+    def measure_activity(self, now: float, get_oldest_plan_time: Callable[[], float]) -> None:
+        """`get_oldest_plan_time` gives a time since which every waiting job has been planned."""
         is_waiting = self.claims or self._stager.count_pending_replicas()
         self.is_active = bool(self._context.state.recalls.keys() - self._stager.buffered_ids) or any(
             map(self._is_active, self._bookings.values())
@@ -81,6 +89,24 @@ class SpacePlanner:
         else:
             self._inactive_since = min(self._inactive_since, now)
         self.is_idle = now > self._inactive_since + SILENCE_TIMEOUT
+        may_recover = now < self._inactive_since + self._context.config.server_lost_timeout and self._has_outage(now)
+        self._idle_since = min(self._idle_since, now) if self.is_idle and not may_recover else math.inf
+        self.is_deadlocked = now > self._idle_since and get_oldest_plan_time() > self._idle_since
+
+    def _has_outage(self, now: float) -> bool:
+        """Return whether a job may only be waiting for an agent or a server to return."""
+        context = self._context
+        return bool(context.servers.unavailable - context.servers.lost) or not all(
+            context.is_site_reachable(now, agent.site) for agent in context.config.agents
+        )
+
+    def may_ignore_claims(self, now: float, job_input: JobInput) -> bool:
+        """In an idle cluster, a claimant gets space only after the jobs that hold retained files have run."""
+        return self.is_idle and bool(self._find_held_files(now, job_input.file_ids[self._find_needed(job_input)]).any())
+
+    def _find_held_files(self, now: float, file_ids: Integers) -> Booleans:
+        is_retained: Booleans = self._index.retention_ends[file_ids] > now + self.cache.order.short_deferral
+        return is_retained & (self._index.sealed[file_ids] > 0)
 
     def begin_round(self) -> None:
         """Sum the declared output sizes of the bookings at the two sites that will store each."""
@@ -117,9 +143,9 @@ class SpacePlanner:
             if not job_input.job.spec.files_per_task:
                 file_ids = file_ids[~np.isin(file_ids, job_input.file_ids)]
             size += int(cache.compute_footprints(site, self._index.sizes[file_ids]).sum())
-        return min(
-            size, self._budget_limits.get((site, allowance), math.inf), self.get_spare_size(site, job_input.job.job_id)
-        )
+        if not self.may_ignore_claims(now, job_input):
+            size = int(min(size, self.get_spare_size(site, job_input.job.job_id)))
+        return min(size, self._budget_limits.get((site, allowance), math.inf))
 
     def find_new_files(self, proposal: Proposal, site: str) -> Booleans:
         """Return which files need space at `site` that they do not have yet."""
@@ -129,9 +155,8 @@ class SpacePlanner:
 
     def _holds_claimed_space(self, now: float, proposal: Proposal, site: str) -> bool:
         """Return whether a job from before the claim has files that the claimant may evict only once it has run."""
-        index, job_input = self._index, proposal.job_input
-        file_ids = job_input.file_ids[proposal.sources == index.site_bits[site]]
-        is_retained = index.retention_ends[file_ids] > now + self.cache.order.short_deferral
+        file_ids = proposal.job_input.file_ids[proposal.sources == self._index.site_bits[site]]
+        is_retained = self._find_held_files(now, file_ids)
         return proposal.job.submitted_at < self.claims[site].claimed_at and bool(
             (is_retained & ~self.cache.order.find_surplus_replicas(file_ids, site)).any()
         )
@@ -144,6 +169,7 @@ class SpacePlanner:
             and job.job_id not in self._bookings
             and proposal.uses[site].size > self.get_spare_size(site, job.job_id)
             and (is_new.any() or not self._holds_claimed_space(now, proposal, site))
+            and not self.may_ignore_claims(now, job_input)
         ):
             return False
         if now < self.closed_until.get(site, 0):
@@ -164,7 +190,16 @@ class SpacePlanner:
 
     def has_space(self, now: float, proposal: Proposal, allowance: Allowance) -> bool:
         """Unlike a budget, this is exact for each server."""
-        return all(self._has_site_space(now, proposal, allowance, site) for site in proposal.uses)
+        if not all(self._has_site_space(now, proposal, allowance, site) for site in proposal.uses):
+            return False
+        if self._context.config.recall_window <= (
+            max_deferral := max(allowance.max_queued_deferral, self.cache.order.short_deferral)
+        ):
+            return True
+        capacity = USABLE_FRACTION * sum(map(self.get_input_capacity, self._index.site_bits))
+        return self.deadlock_check.is_safe(
+            now + max_deferral, capacity, proposal.job_input.file_ids[proposal.sources > 0]
+        )
 
     def has_space_after_moves(self, now: float, proposal: Proposal) -> bool:
         """Return whether `proposal` fits once its own replicas that are at other sites than their sources are gone."""
@@ -191,7 +226,8 @@ class SpacePlanner:
             self._stager.request_replicas(now, site, filter(None, map(files.get, file_ids)), allowance)
 
     def cancel_requests(self, now: float, file_ids: list[int]) -> None:
-        self.active_at, self._inactive_since, self.is_idle = now, math.inf, False
+        self.active_at, self._inactive_since, self._idle_since = now, math.inf, math.inf
+        self.is_idle = self.is_deadlocked = False
         for file_id in file_ids:
             self._stager.discard_incomplete_replicas(file_id, ~int(self._index.pending[file_id]))
 

@@ -67,6 +67,8 @@ class Replanner:
             return
         if self._leave_closed_site(now, booking):
             return
+        if booking.plan.rate == booking.job.rate and booker.costs.is_newly_measured(now, booking):
+            booker.limit_rate(booking, booking.proposal)
         is_missing = booking.proposal.find_missing_files(self._index)
         if (missing_count := int(is_missing.sum())) != booking.missing_count:
             booking.missing_count, booking.progressed_at = missing_count, now

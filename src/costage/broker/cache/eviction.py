@@ -134,6 +134,7 @@ class EvictionOrder:
             (is_surplus, Tier.SURPLUS),
             (is_required, Tier.PROTECTED),
             (self.get_urgencies(file_ids) > 0, Tier.QUEUED_LAST),
+            ((index.waiting_counts[file_ids] > 0) & (retention_times > 0), Tier.QUEUED_LAST),
             (retention_times > self.short_deferral, Tier.RETAINED),
             (retention_times > 0, Tier.EXPIRING),
         )

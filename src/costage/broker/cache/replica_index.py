@@ -36,6 +36,8 @@ class ReplicaColumns:
         self.pending: SiteMasks = np.zeros(0, self.mask_type)
         """Space is promised, and the replica is created once the evictions for it are confirmed."""
         self.pinned: SiteMasks = np.zeros(0, self.mask_type)
+        self.waiting_counts = np.zeros(0, np.int16)
+        """How many distinct datasets of waiting jobs have the file."""
         self.is_recalling: Booleans = np.zeros(0, np.bool_)
         self.is_deferred: Booleans = np.zeros(0, np.bool_)
         """The file has a `RecallDeferral`."""

@@ -121,10 +121,18 @@ class CacheSpace:
         }
 
     def _drop_protected(
-        self, now: float, site: str, file_ids: Integers, kept_file_ids: Integers, is_urgent: bool = False
+        self,
+        now: float,
+        site: str,
+        file_ids: Integers,
+        allowance: Allowance,
+        kept_file_ids: Integers,
+        is_urgent: bool = False,
     ) -> Integers:
         """The order may be stale, but whether a replica is protected is always decided on the present state."""
-        is_evictable = self.order.classify_replicas(now, file_ids, site, is_urgent=is_urgent) < Tier.PROTECTED
+        tiers = self.order.classify_replicas(now, file_ids, site, is_urgent=is_urgent)
+        is_retained = self._index.retention_ends[file_ids] > now + allowance.max_queued_deferral
+        is_evictable = tiers < np.where(is_retained, Tier.QUEUED_LAST, Tier.PROTECTED)
         return file_ids[is_evictable & ~np.isin(file_ids, kept_file_ids)]
 
     def has_victims(
@@ -133,7 +141,8 @@ class CacheSpace:
         """Return whether `select_victims` would succeed. Repeated checks share the sums over the same candidates."""
         if not (deficits := self._compute_deficits(site, demand)):
             return True
-        file_ids = self._drop_protected(now, site, self.list_evictable_files(now, site, allowance), kept_file_ids)
+        file_ids = self.list_evictable_files(now, site, allowance)
+        file_ids = self._drop_protected(now, site, file_ids, allowance, kept_file_ids)
         summed_ids, sizes = self._evictable_sizes.get(site, (_NO_FILES, Counter[str]()))
         if not np.array_equal(file_ids, summed_ids):
             state, sizes = self._context.state, Counter()
@@ -164,7 +173,8 @@ class CacheSpace:
             file_ids = self.order.list_candidates(now, site, is_urgent).file_ids
         else:
             file_ids = self.list_evictable_files(now, site, allowance)
-        state, file_ids = self._context.state, self._drop_protected(now, site, file_ids, kept_file_ids, is_urgent)
+        state = self._context.state
+        file_ids = self._drop_protected(now, site, file_ids, allowance, kept_file_ids, is_urgent)
         rows, victim_ids = state.files.get_rows(file_ids, site), [_NO_FILES]
         layout_ids, content_ids, sizes = (rows[name].astype(np.int64) for name in ("layout_id", "content_id", "size"))
         indexes, step_count = np.arange(len(file_ids)), 0

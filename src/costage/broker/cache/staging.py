@@ -58,10 +58,10 @@ class Stager:
         self._shortages: dict[str, OutputShortage] = {}
         self._repair_times: dict[str, float] = {}
         """By site, when the repair of an output last found no space."""
-        self.copy_replicas: Callable[[float, str, list[int]], None] = lambda now, site, file_ids: None
+        self.copy_replicas: Callable[[float, str, list[int], Allowance], None] = lambda *arguments: None
         """Requests replicas of a site's files at other sites that have spare space."""
-        self._overflows: dict[str, tuple[float, list[int]]] = {}
-        """By overfull site, when retained files were last on their way to another site, and the latest of them."""
+        self._overflows: dict[tuple[str, Allowance], tuple[float, list[int]]] = {}
+        """By full site and allowance, when retained files were last on their way to another site, and the latest."""
         self._pending_sizes: Counter[str] = Counter()
         self._demands: dict[str, tuple[list[Layout], Counter[str]]] = {}
         self._remaining_count = _MAX_REPLICAS_PER_TICK
@@ -287,18 +287,26 @@ class Stager:
         has_repair = now < self._repair_times.get(site, -math.inf) + _SHORTAGE_LIFETIME
         return not (has_repair or self.get_overdue_demand(now, site, timeout))
 
+    def _must_evict_needed_files(self, now: float, site: str, shortage: OutputShortage) -> bool:
+        """Copy the files that keep an output from `site` to other sites, and return whether that has stalled."""
+        if now > shortage.end_time + _SHORTAGE_LIFETIME:
+            return False
+        file_ids = self._space.select_victims(now, site, shortage.demand, UNPINNED) or []
+        moved_at = self._move_retained_files(now, site, file_ids, UNNEEDED)
+        return now > max(moved_at, shortage.start_time) + _SHORTAGE_LIFETIME
+
     def _evict_for_outputs(self, now: float) -> None:
         """Make space for each request in one of its layouts. Retained files go only where no layout has other data."""
         context, served_ids = self._context, set[int]()
         all_requests, context.space_requests = context.space_requests, {}
+        if not all_requests:
+            return
         steps = [(Allowance(0, self._space.order.short_deferral), False), (UNRETAINED, False), (UNNEEDED, False)]
-        # A save waits a little for a job's end before it costs a queued job the rest of a recall window.
-        steps += [(UNPINNED, False)] * (
-            any(
-                each.start_time + _SHORTAGE_LIFETIME < now < each.end_time + _SHORTAGE_LIFETIME
-                for each in self._shortages.values()
-            )
-        )
+        # A save waits for a job's end, or a copy to another site, before it costs a queued job a recall window.
+        stalled_sites = [
+            site for site, each in self._shortages.items() if self._must_evict_needed_files(now, site, each)
+        ]
+        steps += [(UNPINNED, False)] * bool(stalled_sites)
         for allowance, is_urgent in steps + [(UNPINNED, True)] * (now >= self._next_urgent_eviction_time):
             for layout_id, requests in all_requests.items():
                 layout = context.state.layouts.get(layout_id)
@@ -359,32 +367,34 @@ class Stager:
             # At a large site, the candidates of one pass may cover only a part of the shortage.
             select_victims = partial(self._space.select_victims, now, site, demand, allows_shortfall=True)
             if not demand:
-                self._overflows.pop(site, None)
+                self._overflows.pop((site, UNRETAINED), None)
             elif victims := select_victims(allowance) or select_victims(UNRETAINED):
                 self._evict_batch(now, site, victims)
-            elif self._move_retained_files(now, site, select_victims(UNPINNED) or []):
-                self._evict_batch(now, site, select_victims(UNNEEDED) or [])
+            else:
+                moved_at = self._move_retained_files(now, site, select_victims(UNPINNED) or [], UNRETAINED)
+                # A drain can wait for space, but the blocks of a lost server cannot.
+                draining_names = self._context.servers.draining - self._context.servers.retired
+                is_draining = any(self._context.state.servers[name].site == site for name in draining_names)
+                if not is_draining and now - moved_at >= _SHORTAGE_LIFETIME:
+                    self._evict_batch(now, site, select_victims(UNNEEDED) or [])
             if not self._remaining_eviction_count:
                 self._next_rebuild_check_time = now
                 return
 
-    def _move_retained_files(self, now: float, site: str, file_ids: list[int]) -> bool:
-        """Copy last replicas to other sites, which makes them surplus. Return whether they must be evicted instead."""
-        context, index = self._context, self._index
+    def _move_retained_files(self, now: float, site: str, file_ids: list[int], allowance: Allowance) -> float:
+        """Copy last replicas to other sites, which makes them surplus. Return when a copy was last under way."""
+        index = self._index
 
         def has_transfer(file_ids: list[int]) -> bool:
             ids = np.array(file_ids, np.int64)
             return bool(((index.get_filling(ids) | index.pending[ids]) & index.get_live_mask()).any())
 
-        moved_at, moving_ids = self._overflows.get(site, (now, []))
+        moved_at, moving_ids = self._overflows.get((site, allowance), (now, []))
         if not has_transfer(moving_ids):
-            self.copy_replicas(now, site, moving_ids := file_ids)
+            self.copy_replicas(now, site, moving_ids := file_ids, allowance)
         moved_at = now if has_transfer(moving_ids) else moved_at
-        self._overflows[site] = moved_at, moving_ids
-        # A drain can wait for space, but the blocks of a lost server cannot.
-        draining_names = context.servers.draining - context.servers.retired
-        is_draining = any(context.state.servers[name].site == site for name in draining_names)
-        return not is_draining and now - moved_at >= _SHORTAGE_LIFETIME
+        self._overflows[site, allowance] = moved_at, moving_ids
+        return moved_at
 
     def handle_tick(self, now: float, *, is_idle: bool) -> None:
         """`is_idle` says that no job is going to release space."""

@@ -92,7 +92,7 @@ class JobInput:
         return np.arange(len(self.sizes)) >= self.primary_count
 
     @cached_property
-    def _task_indexes(self) -> Integers:
+    def task_indexes(self) -> Integers:
         """The task of each file of the dataset, for a job with `files_per_task`."""
         job, count = self.job, self.primary_count
         indexes = np.array(list_original_indexes(job)[:count], np.int64) if job.excluded_files else np.arange(count)
@@ -103,11 +103,11 @@ class JobInput:
 
     def sum_by_task(self, values: Integers | Booleans) -> Integers:
         """Only for a job with `files_per_task`, like `expand_tasks`. Secondary files do not count."""
-        return np.bincount(self._task_indexes, values[: self.primary_count], count_tasks(self.job)).astype(np.int64)
+        return np.bincount(self.task_indexes, values[: self.primary_count], count_tasks(self.job)).astype(np.int64)
 
     def expand_tasks(self, is_selected: Booleans) -> Booleans:
         """Return which files the selected tasks need: their own, and the secondary ones."""
-        selection = is_selected[self._task_indexes]
+        selection = is_selected[self.task_indexes]
         return np.append(selection, np.full(len(self.sizes) - self.primary_count, selection.any()))
 
     def find_covered_tasks(self, selection: Booleans) -> Booleans:

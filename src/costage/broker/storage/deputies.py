@@ -69,5 +69,6 @@ class DeputyTable:
             leased=own.leased,
             link_rates=own.link_rates,
             usable_cpu_count=own.usable_cpu_count,
+            host_memory_size=own.host_memory_size,
             compute_error=own.compute_error,
         )

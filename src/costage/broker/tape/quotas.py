@@ -32,13 +32,17 @@ class RecallQuotas:
         self._charges = context.state.recall_charges
         self._open_charges: dict[int, _FileCharge] = {}
         """By file id, the charges of unfinished recalls."""
+        self._uncommitted_ids: set[int] = set()
+        """Those that have no recall yet. A failover drops their requests, so it must drop their charges too."""
+        self._uncommitted_sizes: Counter[tuple[str, str | None]] = Counter()
         self._inherited_ids = set(context.state.recalls)
         """Recalls that an earlier leader has charged, to a user who is not known yet."""
         context.state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, RecallCompletion | FailedRecall):
-            self._open_charges.pop(new.file_id, None)
+            if new.file_id not in self._uncommitted_ids:
+                self._open_charges.pop(new.file_id, None)
             self._inherited_ids.discard(new.file_id)
 
     def _attribute_inherited_recalls(self) -> None:
@@ -64,7 +68,11 @@ class RecallQuotas:
         refunds: Counter[tuple[str, str | None]] = Counter()
         for file_id in file_ids:
             user, site, size = self._open_charges.pop(file_id)
-            refunds[user, site] += size
+            if file_id in self._uncommitted_ids:
+                self._uncommitted_ids.remove(file_id)
+                self._uncommitted_sizes[user, site] -= size
+            else:
+                refunds[user, site] += size
         for charge in sorted(self._charges.values(), key=lambda charge: -charge.expires_at) if refunds else ():
             if size := min(refunds[charge.user, charge.best_effort_site], charge.size):
                 refunds[charge.user, charge.best_effort_site] -= size
@@ -72,17 +80,38 @@ class RecallQuotas:
 
     def charge_recalls(self, now: float, user: str, sizes: dict[int, int], best_effort_site: str | None = None) -> None:
         """`sizes` has, by id, the cold files whose recalls have just been requested."""
-        window = self._context.config.recall_window
-        if (size := sum(sizes.values())) and window:
+        if sum(sizes.values()) and self._context.config.recall_window:
             if cancelled_ids := self._open_charges.keys() & sizes:
                 self._refund_files(cancelled_ids)
             self._inherited_ids.difference_update(sizes)
             self._open_charges |= {key: _FileCharge(user, best_effort_site, each) for key, each in sizes.items()}
-            period = window / _PERIODS_PER_WINDOW
-            period_index = math.ceil(now / period)
-            key = f"{period_index}:{best_effort_site or ''}:{user}"
+            self._uncommitted_ids.update(sizes)
+            self._uncommitted_sizes[user, best_effort_site] += sum(sizes.values())
+            self.commit_charges(now)
+
+    def commit_charges(self, now: float) -> None:
+        """Record the charges of the files that now have a recall, in the delta of that recall."""
+        if not self._uncommitted_ids:
+            return
+        file_ids, sizes = np.array(list(self._uncommitted_ids), np.int64), Counter[tuple[str, str | None]]()
+        for file_id in file_ids[self._index.is_recalling[file_ids]].tolist():
+            self._uncommitted_ids.remove(file_id)
+            user, site, size = self._open_charges[file_id]
+            sizes[user, site] += size
+        self._uncommitted_sizes -= sizes
+        period = (window := self._context.config.recall_window) / _PERIODS_PER_WINDOW
+        period_index = math.ceil(now / period)
+        for (user, site), size in sizes.items():
+            key = f"{period_index}:{site or ''}:{user}"
             size += self._charges[key].size if key in self._charges else 0
-            self._context.apply(RecallCharge(key, user, best_effort_site, size, period_index * period + window))
+            self._context.apply(RecallCharge(key, user, site, size, period_index * period + window))
+
+    def _list_charges(self, now: float) -> list[RecallCharge]:
+        expires_at = now + self._context.config.recall_window
+        uncommitted = (
+            RecallCharge("", *key, size, expires_at) for key, size in self._uncommitted_sizes.items() if size
+        )
+        return [*self._charges.values(), *uncommitted]
 
     def remove_expired_charges(self, now: float) -> None:
         for key in [key for key, charge in self._charges.items() if charge.expires_at <= now]:
@@ -92,22 +121,24 @@ class RecallQuotas:
         quota = self._context.get_user_policy(user).recall_quota
         return math.inf if quota is None else quota
 
-    def _list_user_charges(self, user: str) -> list[RecallCharge]:
-        return [charge for charge in self._charges.values() if charge.user == user]
+    def _list_user_charges(self, now: float, user: str) -> list[RecallCharge]:
+        return [charge for charge in self._list_charges(now) if charge.user == user]
 
     def find_user_time(self, now: float, user: str, size: int) -> float:
         """Return when the quota of `user` admits `size` more bytes; infinity if it never does."""
         quota = self.get_quota(user)
-        return now if not size or quota == math.inf else _find_time(now, self._list_user_charges(user), quota - size)
+        return (
+            now if not size or quota == math.inf else _find_time(now, self._list_user_charges(now, user), quota - size)
+        )
 
     def find_best_effort_time(self, now: float, site: str, size: int, limit: float) -> float:
         """Return when `size` more bytes are within `limit`. A larger file is admitted when it is the only one."""
-        charges = [charge for charge in self._charges.values() if charge.best_effort_site == site]
+        charges = [charge for charge in self._list_charges(now) if charge.best_effort_site == site]
         return _find_time(now, charges, max(limit - size, 0))
 
     def describe_excess(self, user: str, size: int) -> str:
         quota = self.get_quota(user)
-        free_size = max(quota - sum(charge.size for charge in self._list_user_charges(user)), 0)
+        free_size = max(quota - sum(charge.size for charge in self._list_user_charges(0, user)), 0)
         return (
             f"needs {format_size(size)} from tape, but {format_size(free_size)} is left of {user}'s recall quota of "
             f"{format_size(quota)} per {format_duration(self._context.config.recall_window)}"

@@ -20,6 +20,8 @@ _MOUNT_PRICE = 2.5
 """The further cost of each second of mounts and seeks, which also delays the jobs that have yet to arrive."""
 _HOLDING_PRICE = 1.0
 """The cost of a second with full caches. Free space absorbs what the model lacks: arrivals, faults and copies."""
+_FIRST_RESULT_PRICE = 1.0
+"""The cost of each second until any job ends. While one runs, that does not depend on the plan."""
 _TEMPERATURE = 0.01
 """The typical increase in cost that the search accepts, as a fraction."""
 
@@ -196,6 +198,7 @@ class ReadPlanSearch:
         cost += max(schedule.end_times, default=0) + _HOLDING_PRICE * held_area / max(model.capacity, 1)
         cost += _OVERFLOW_PRICE * (schedule.cache.overflow_size + schedule.disks.overflow_size) / model.drive_rate
         cost += sum([job.weight * end for job, end in zip(model.jobs, schedule.end_times, strict=True)])
+        cost += _FIRST_RESULT_PRICE * min(schedule.end_times, default=0)
         return cost, schedule
 
     def try_move(self, generator: random.Random) -> None:
