@@ -63,11 +63,8 @@ can no longer set up its trigger.
 
 A model reviewed the checks that had been loosened. Each of these can hide a bug:
 
-- K57: `delayed_read` counts a copy only once a later write has committed.
 - K59: `_is_refused_append` lets histories accept `recovered-` names.
 - K60: the simulator's user has an unlimited quota.
-- K62: two tests that count bytes set the failover delays to 20 s.
-- K63: the test with a slow server accepts failed jobs.
 
 The disk audit's wait for leases (K58) and the changes to the planted defects (K61) are justified.
 

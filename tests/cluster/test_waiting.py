@@ -218,6 +218,7 @@ def test_workers_near_the_threshold_are_revoked_if_their_own_timing_shows_starva
         for name in names:
             testbed.faults.restore_server(name)
     for status in statuses:
+        assert (status.state, status.reason_code) in (("completed", ""), ("revoked", "starved")), status
         starts, ends = np.loadtxt(tmp_path / str(status.id), ndmin=2).T
         # A revoked worker must have stopped reading within 2 s of a starved window.
         last_time = ends[-1] - 2 * (status.state == "revoked")

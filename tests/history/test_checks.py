@@ -561,8 +561,15 @@ def test_read_of_a_replaced_output_fails_only_after_its_lease(history, end, expe
     assert history.find_rules() == expected_rules
 
 
-@pytest.mark.parametrize(("write_time", "expected_rules"), [(1, set()), (16, {"delayed_read"})])
-def test_copy_is_unknown_to_readers_until_the_next_commit(history, write_time, expected_rules):
+@pytest.mark.parametrize(
+    ("has_faults", "write_time", "expected_rules"),
+    [(True, 1, set()), (True, 16, {"delayed_read"}), (False, 1, {"delayed_read"})],
+)
+def test_copy_is_unknown_to_readers_only_while_faults_may_prevent_commits(
+    history, has_faults, write_time, expected_rules
+):
+    for start in range(8, 70, 4) if has_faults else ():
+        history.add_fault("pause", start, start + 3, "etcd-east", "etcd-west")
     history.add_write("version-1000", write_time)
     history.add_copy(PATH, "west", 10)
     history.add_event("read", 9, 70, path=PATH, digests=[compute_expected_digest(PATH)])

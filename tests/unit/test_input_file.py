@@ -9,6 +9,7 @@ import threading
 import time
 import types
 import unittest.mock
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
@@ -29,6 +30,7 @@ from costage.protocol import tls
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, PieceKey
 from costage.protocol.user_api import LocatedFile, Locations
 from costage.testbed import wait_until
+from costage.transfer.read.stalls import StallDetector
 from tests.block_servers import BlockServers, write_piece
 from tests.striping import stripe_content
 
@@ -238,41 +240,70 @@ def test_threads_share_one_handle(session):
 
 
 @pytest.fixture
-def disable_stall_failover(session, monkeypatch):
-    """The servers share this process's GIL. A late ping, also in an earlier test, would change the bytes they send."""
+def measure_reads(session, monkeypatch):
+    """Return a function that sums, by server, the bytes sent for the calls of `read` during which none was avoided.
+
+    The servers share this process's GIL, so a ping can really be late.
+    """
+    review_request, failovers = StallDetector.review_request, []
+
+    def record_failover(detector, now, request):
+        if has_changed := review_request(detector, now, request):
+            failovers.append((request.health, now - min(request.sent_at, request.health.pinged_at)))
+        return has_changed
+
+    def measure_reads(read, arguments):
+        sizes, call_count = Counter(), 0
+        for argument in arguments:
+            is_disturbed = True
+            while is_disturbed:
+                assert (call_count := call_count + 1) <= 5 * len(arguments), "most reads avoid a server"
+                initial_sizes = {name: count_sent_bytes(session, [name]) for name in LAYOUT.servers}
+                failover_count = len(failovers)
+                is_disturbed = any(health.get_cost(time.monotonic()) for health, _ in failovers)
+                read(argument)
+                is_disturbed |= len(failovers) > failover_count
+                wait_until(
+                    lambda: all(
+                        time.monotonic() > max(each.avoided_until, each.site.avoided_until) for each, _ in failovers
+                    )
+                )
+            sizes.update({name: count_sent_bytes(session, [name]) - size for name, size in initial_sizes.items()})
+        assert all(delay > 0.025 for _, delay in failovers), "a server was avoided although it was not late"
+        return sizes
+
     monkeypatch.setattr(session, "key", object())
-    for name in ("_PING_TOLERANCE", "_FAILOVER_DELAY"):
-        monkeypatch.setattr(f"costage.transfer.read.stalls.{name}", 20)
+    monkeypatch.setattr(StallDetector, "review_request", record_failover)
+    return measure_reads
 
 
-def test_random_reads_cause_no_read_ahead(session, disable_stall_failover):
-    offsets = random.Random(2).sample(range(len(CONTENT) - 30000), 200)
-    initial_bytes = count_sent_bytes(session)
+def test_random_reads_cause_no_read_ahead(session, measure_reads):
+    def read_range(offset):
+        file.seek(offset)
+        assert file.read(100) + file.read(29900) == CONTENT[offset : offset + 30000]
+
     with open_input(session, "/data/large") as file:
-        for offset in offsets:
-            file.seek(offset)
-            assert file.read(100) + file.read(29900) == CONTENT[offset : offset + 30000]
-    assert count_sent_bytes(session) - initial_bytes < 1.35 * 200 * 30000
+        sizes = measure_reads(read_range, random.Random(2).sample(range(len(CONTENT) - 30000), 200))
+    assert 0.8 * 200 * 30000 < sizes.total() < 1.35 * 200 * 30000
 
 
 def test_readers_of_a_small_file_spread_over_its_copies_and_survive_the_loss_of_its_server(
-    session, monkeypatch, disable_stall_failover
+    session, monkeypatch, measure_reads
 ):
-    def read_as_new_workers(count):
-        for index in range(count):
-            monkeypatch.setattr(session, "key", object())
-            monkeypatch.setenv("COSTAGE_WORKER_INDEX", str(index))
-            with open_input(session, "/data/hot", timeout=20) as file:
-                assert file.pread(5000, 10) + file.read() == content[5000:5010] + content
+    def read_as_new_worker(index):
+        monkeypatch.setattr(session, "key", object())
+        monkeypatch.setenv("COSTAGE_WORKER_INDEX", str(index))
+        with open_input(session, "/data/hot", timeout=20) as file:
+            assert file.pread(5000, 10) + file.read() == content[5000:5010] + content
 
     key = session.store_file("/data/hot", content := CONTENT[:200_000])
     names = [LAYOUT.get_server(key.content_id, number) for number in (0, -1)]
-    initial_sizes = {name: count_sent_bytes(session, [name]) for name in names}
-    read_as_new_workers(60)
+    sizes = measure_reads(read_as_new_worker, range(60))
     for name in names:
-        assert 10 * len(content) < count_sent_bytes(session, [name]) - initial_sizes[name] < 40 * len(content)
+        assert 10 * len(content) < sizes[name] < 40 * len(content)
     session.run_coroutine(session.servers.get_admin(names[0]).delete_pieces([key]))
-    read_as_new_workers(5)
+    for index in range(5):
+        read_as_new_worker(index)
 
 
 def test_timeout_names_the_servers_and_the_read_resumes_when_they_return(session):

@@ -15,6 +15,8 @@ MAX_DELAY = 30
 """The seconds for which a read may stay blocked while a disk copy is reachable."""
 MIN_LEASE_TIME = 10.0
 """During a fault, an open output that is replaced stays readable for at least this long."""
+ELECTION_TIME = 5.0
+"""After a fault, etcd and the brokers have leaders again within this time."""
 PUBLICATION_TIME = 5.0
 """A copy that was completed less than this long before a fault may be unknown to the reader's agent."""
 
@@ -66,10 +68,23 @@ def _has_detour(scenario, fault, faults):
     return any(impaired.isdisjoint(scenario.list_processes("blockserver", site)) for site in third_sites)
 
 
+def _list_outages(history, start, end):
+    faults = history.list_faults(start, end)
+    return [each for each in faults if each.fault != "partition" or not _has_detour(history.scenario, each, faults)]
+
+
+def _find_commit_time(history, time):
+    """Return the latest time up to `time` at which a write committed, or no fault could have prevented a commit."""
+    commits = [write.start for write in history.list_events("write") if write.has_succeeded and write.end <= time]
+    # A chain of faults can keep etcd without a quorum.
+    while starts := [each.start for each in _list_outages(history, time - ELECTION_TIME, time) if each.start < time]:
+        time = min(starts)
+    return max([time, *commits])
+
+
 def _is_copy_reachable(history, read, time):
     clients = [history.get_agent(read.site)] + [f"gateway-{read.site}"] * (read.interface == "https")
-    faults = history.list_faults(time, time)
-    faults = [each for each in faults if each.fault != "partition" or not _has_detour(history.scenario, each, faults)]
+    faults = _list_outages(history, time, time)
     unreachable = set()
     for fault, client in itertools.product(faults, clients):
         if not fault.other_side or client in fault.other_side:
@@ -82,9 +97,7 @@ def _is_copy_reachable(history, read, time):
     control_processes = {name for role in ("etcd", "broker") for name in history.scenario.list_processes(role)}
     if read.path.startswith(OUTPUT_DIRECTORY) and len(unreachable & control_processes) > 1:
         return False
-    # A chain of faults can keep etcd without a quorum. A new copy is unknown until something commits again.
-    commits = [write.start for write in history.list_events("write") if write.has_succeeded and write.end <= time]
-    known_time = min([max(commits, default=time), *(fault.start for fault in faults)]) - PUBLICATION_TIME
+    known_time = min([_find_commit_time(history, time), *(fault.start for fault in faults)]) - PUBLICATION_TIME
     names = [read.path]
     if read.path.startswith(OUTPUT_DIRECTORY):
         names = [write.version for write in history.list_events("write", "job_output") if write["path"] == read.path]

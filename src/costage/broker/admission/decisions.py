@@ -128,7 +128,7 @@ class Decider:
     def _may_wait_for_local_space(self, job: Job, site: str, size: float) -> bool:
         """A job that would miss its rate over a link waits for a bounded time, while other jobs are running."""
         now, space, claim = self.timeline.now, self.space, self.space.claims.get(site)
-        if claim and (space.is_idle or now > claim.claimed_at + _MAX_LOCAL_WAIT_FRACTION * job.time_limit):
+        if space.is_idle or (claim and now > claim.claimed_at + _MAX_LOCAL_WAIT_FRACTION * job.time_limit):
             return False
         return size < _MAX_LOCAL_FRACTION * space.get_input_capacity(site) and space.cache.is_site_writable(now, site)
 
