@@ -69,6 +69,9 @@ class Server(Record, frozen=True):
     inventory_id: str = ""
     """The latest inventory that an agent reconciled; empty once the server was lost."""
     host: str = ""
+    silent_duration: float = 0.0
+    refusing_duration: float = 0.0
+    """How long brokers have seen it unreachable, or refusing writes, so that the next broker continues the count."""
 
     @property
     def failure_domain(self) -> str:
