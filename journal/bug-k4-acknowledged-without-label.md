@@ -13,7 +13,7 @@ finds it. A name could also move into a segment before its label was stored, and
 site. Otherwise it gets `UnavailableError`, and its sender repeats it. Waiting for all outstanding labels was rejected: one
 lost output would stop every save. A name stays in the state while a server that is not lost lacks its label.
 
-**Test.** `tests/cluster/test_restore.py`: `test_rename_during_a_server_outage_survives_the_loss_of_all_control_state`.
+**Test.** `tests/cluster/test_restore.py`: `test_delayed_rename_and_expired_removal_survive_the_loss_of_all_control_state`.
 `tests/unit/test_recovery_search.py`: `test_change_is_acknowledged_only_once_two_servers_have_stored_it` and the two after it.
 
 **Cost.** A reply waits for the second fastest server. The rename of an unreachable output times out, although it takes

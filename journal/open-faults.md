@@ -16,8 +16,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | clients 5 | A Python program with an output open on the mount dies of an exception, `sys.exit(3)` or SIGINT. The partial output is complete. | `test_failed_python_program_leaves_its_open_output_incomplete` |
 | K14 | A glob covers several jobs, and an unfinished one has saved nothing. That job is omitted. | `test_glob_does_not_skip_a_failed_job_without_outputs` |
 | clients 11 | Outside a job, a shell's wildcard on the mount matches no alias of an unfinished job, as in `*/?/x`. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
-| T4-3 | An output's blocks are on servers that are late for a restore. Listings and datasets omit it. | `test_listing_after_a_restore_does_not_omit_an_output_of_late_servers` |
-| K6 | All control state is lost, and the backup has an output that was removed over 7 days ago. It is listed, and its reads wait. | `test_removal_with_expired_markers_survives_the_loss_of_all_control_state` |
 | L9 | A program under `reserve()`, or behind a proxy, skips an HTTPS request that reached no gateway. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | |
 | K15 | A worker of `reserve()` fails, and has never reached the agent of the reservation's site, or that agent restarts or is lost. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
 | K12 | An HTTP client's FIN is in transit at the commit. The change takes effect after the client has gone. | |
@@ -27,8 +25,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
-| K48 | A job is newer than the restored backup. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | |
+| K48 | A completed job is newer than the restored backup, and all control state was lost, or its record had moved into a segment. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A recall always fails with an unknown message before 16 KiB of data, or with any unknown REST error. The file is deferred until an operator acts. Several missing files of a remote archive are deferred until another is delivered. | |
 | outside 9, 11 | Only one file is requested while a remote archive calls every file missing, or a door answers with a page that is not HTML. The intact file fails for a recall window. | |
 | outside 24 | The format version in a ledger's header is damaged. The mover refuses to start. | |

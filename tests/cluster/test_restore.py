@@ -22,7 +22,7 @@ LATE_SERVERS = [f"server-{site}-{index}" for site in ("east", "west") for index 
 
 @pytest.fixture(scope="module")
 def topology():
-    sites = tuple(Site(name, servers=(Server(count=4),)) for name in ("east", "west"))
+    sites = tuple(Site(name, slots=1, servers=(Server(count=4),)) for name in ("east", "west"))
     return Topology(sites=sites, tape=Tape(drives=2, mount_time=0.1, seek_time=0.01), server_lost_timeout=3.0)
 
 
@@ -35,7 +35,8 @@ def run_admin_command(testbed, *arguments):
 def restore_without_present_layouts(testbed, path):
     """Make the search copy the later replicas, as it does after the loss of every copy of the state."""
     program = (
-        "import runpy, costage.store.backup as backup; backup.keep_present_outputs = lambda restored, present: None; "
+        "import runpy, costage.store.backup as backup; from costage.model.records import MissingNames; "
+        "backup.keep_present_outputs = lambda restored, present: MissingNames.NONE; "
         "runpy.run_module('costage', run_name='__main__')"
     )
     command = [sys.executable, "-c", program, "admin", "restore", "--force", path]
@@ -107,6 +108,51 @@ def test_renames_replacements_and_removals_after_the_backup_are_kept(testbed, tm
     run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
     expected_seeds = {"names/a": "b", "names/b": "a", "names/new": "new", "names/replaced": "second version"}
     testbed.run_function("west", check_directory, "names", expected_seeds)
+
+
+def test_result_of_a_job_after_the_backup_stays_complete(testbed, tmp_path):
+    def run_command(*arguments):
+        return testbed.run_command("east", ["costage", *arguments], cwd=tmp_path / "job", check=True, timeout=90).stdout
+
+    (tmp_path / "job").mkdir()
+    testbed.archive_files([ArchiveFile("/data/job/input", 1000)])
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    script = "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/count.txt"
+    run_command("run", "--dataset", "/data/job", "--site", "east", "--rate", "1MB/s", "--", "sh", "-c", script)
+    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    assert run_command("cat", "/outputs/demo/*/*/count.txt") == "1\n"
+
+
+def test_listing_after_a_restore_does_not_omit_an_output_of_late_servers(testbed, tmp_path):
+    def check_timeout():
+        with pytest.raises(costage.CostageTimeoutError, match="awaits the block servers"):
+            list(costage.Client(timeout=2).list_directory("/outputs/demo/listed"))
+
+    testbed.run_function("east", write_outputs, {"listed/earlier": "1"})
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    testbed.run_function("east", write_outputs, {"listed/later": "2"})
+    apply_faults(testbed.config.servers, testbed.faults.kill_process)
+    try:
+        run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+        testbed.run_function("east", check_timeout)
+    finally:
+        apply_faults(testbed.config.servers, testbed.faults.restart_process)
+    testbed.wait_until_ready()
+    testbed.run_function("west", check_directory, "listed", {"listed/earlier": "1", "listed/later": "2"})
+
+
+def test_restore_during_a_maintenance_delays_no_recall(testbed, tmp_path):
+    testbed.archive_files([ArchiveFile("/data/maintenance/a", FILE_SIZE)])
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    run_admin_command(testbed, "maintenance", "server-west-0", "--for", "1h")
+    testbed.faults.kill_process("server-west-0")
+    try:
+        run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+        testbed.run_function("east", read_archive_files, ["/data/maintenance/a"])
+    finally:
+        testbed.faults.restart_process("server-west-0")
+        run_admin_command(testbed, "maintenance", "server-west-0", "--for", "0s")
+    wait_for_state(testbed, lambda state: not state.recoveries)
 
 
 def test_files_cached_after_the_backup_are_not_recalled_again(testbed, tmp_path):
@@ -241,7 +287,7 @@ def test_copies_of_cached_files_take_no_more_space_while_the_search_is_open(star
     assert count_tape_reads(testbed, paths) == len(paths)
 
 
-def test_rename_during_a_server_outage_survives_the_loss_of_all_control_state(start_testbed, topology, tmp_path):
+def test_delayed_rename_and_expired_removal_survive_the_loss_of_all_control_state(start_testbed, topology, tmp_path):
     def rename_with_retry():
         request = RenameOutput("/outputs/demo/names/old", "/outputs/demo/names/new", False)
         with pytest.raises(UnavailableError, match="not yet durable: the block servers server-"):
@@ -250,14 +296,23 @@ def test_rename_during_a_server_outage_survives_the_loss_of_all_control_state(st
         Session().call(request, timeout=60)
 
     testbed = start_testbed(topology)
+    testbed.run_function("east", write_outputs, {"names/removed": "removed"})
     run_admin_command(testbed, "backup", tmp_path / "backup")
+    testbed.run_function("east", remove_output, "names/removed")
+    wait_until(lambda: not count_sites_by_content(testbed))
     testbed.run_function("east", write_outputs, {"names/old": "content"})
     apply_faults(testbed.config.servers, testbed.faults.kill_process)
     renamer = testbed.start_function("east", rename_with_retry)
     wait_until(lambda: (tmp_path / "refused").exists() or not renamer.is_running(), timeout=60)
     apply_faults(testbed.config.servers, testbed.faults.restart_process)
     renamer.wait_for_result()
+    apply_faults(testbed.config.servers, testbed.faults.kill_process)
+    # The servers delete these markers after 7 days.
+    for server in testbed.config.servers:
+        for marker_path in Path(server.data_directory).glob("deleted/*"):
+            marker_path.unlink()
     erase_control_state(testbed)
+    apply_faults(testbed.config.servers, testbed.faults.restart_process)
     testbed.wait_until_ready()
     run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
     testbed.run_function("west", check_directory, "names", {"names/new": "content"})

@@ -10,19 +10,25 @@ from msgspec.structs import replace
 
 from costage.broker import archiver
 from costage.broker.recovery import labels, search
-from costage.model.errors import OutcomeUnknownError, PathExistsError, UnavailableError, UploadExpiredError
+from costage.model.errors import (
+    IntegrityError,
+    OutcomeUnknownError,
+    PathExistsError,
+    UnavailableError,
+    UploadExpiredError,
+)
 from costage.model.placement import derive_request_key
-from costage.model.records import ReplicaState, UploadManifest
+from costage.model.records import Maintenance, MissingNames, RecallCompletion, Replica, ReplicaState, UploadManifest
+from costage.model.segments import CatalogSegment
 from costage.model.state import ClusterState
 from costage.protocol.admin_api import SetDraining
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import InventoryPage, PieceInfo
 from costage.protocol.upload_api import ReserveUpload
-from costage.protocol.user_api import RemoveOutput, RenameOutput
-from costage.store.output_names import require_latest_version
+from costage.protocol.user_api import ListDirectory, RemoveOutput, RenameOutput
 from costage.store.recovery import begin_recovery
 from costage.store.restored_outputs import keep_present_outputs
-from tests.unit.test_broker_storage import CHECKSUM, PATH, SERVICE, USER, Cluster
+from tests.unit.test_broker_storage import CHECKSUM, LOST_TIMEOUT, PATH, SERVICE, USER, Cluster
 
 
 class MockServerAdmin:
@@ -38,6 +44,9 @@ class MockServerAdmin:
     async def describe_pieces(self, keys):
         disk = self._disk
         return [replace(disk.pieces[key], label=disk.labels.get(key, b"")) for key in keys if key in disk.pieces]
+
+    async def get_status(self):
+        return SimpleNamespace(disk_id=self._disk.disk_id)
 
     async def list_inventory(self, after_key):
         return InventoryPage("", await self.describe_pieces(sorted(self._disk.pieces)), None)
@@ -58,7 +67,7 @@ class RestorableCluster(Cluster):
     """It also stands in for the broker's `CoreRunner` and its connection pool. No agent deletes pieces."""
 
     def __init__(self):
-        self.disks = defaultdict(lambda: SimpleNamespace(pieces={}, labels={}, tombstones=set()))
+        self.disks = defaultdict(lambda: SimpleNamespace(pieces={}, labels={}, tombstones=set(), disk_id="disk"))
         super().__init__()
 
     @property
@@ -115,10 +124,11 @@ class RestorableCluster(Cluster):
     def restore_backup(self, backup, *, has_present_state=False):
         present, self.state = self.state, ClusterState()
         self.state.replace_with(backup)
+        missing_names = MissingNames.ANY if backup.sequence else MissingNames.LATEST
         if has_present_state:
             present.time = self.now
-            keep_present_outputs(self.state, present)
-        begin_recovery(self.state, 2, self.now)
+            missing_names = keep_present_outputs(self.state, present)
+        begin_recovery(self.state, 2, self.now, missing_names)
         self.restart_broker()
         self.run_search()
 
@@ -316,7 +326,7 @@ def test_name_waits_for_a_version_whose_blocks_are_on_late_servers(cluster, has_
         cluster.call(RemoveOutput(PATH))
     cluster.stopped.clear()
     cluster.run_search()
-    require_latest_version(cluster.core.context.namespace, cluster.state, PATH)
+    cluster.core.context.namespace.pending_names.check_path(PATH)
     assert cluster.get_content_ids() == {PATH: output.content_id}
 
 
@@ -325,7 +335,7 @@ def test_name_waits_for_a_labelled_output_that_cannot_be_copied_yet(cluster, mon
     cluster.save_output("first")
     monkeypatch.setattr(search.PieceSearch, "_recover_replicas", mock.AsyncMock(side_effect=UnavailableError("ENOSPC")))
     cluster.restore_backup(backup)
-    with pytest.raises(UnavailableError, match="has yet to copy it"):
+    with pytest.raises(UnavailableError, match="has yet to register or copy"):
         cluster.reserve_upload("append")
 
 
@@ -381,3 +391,124 @@ def test_name_stays_out_of_segments_until_every_server_has_its_label(cluster, mo
     assert asyncio.run(select_after_writes()) is None
     cluster.stopped.clear()
     assert asyncio.run(select_after_writes()).outputs == (output,)
+
+
+DIRECTORY = "/outputs/ada"
+
+
+@pytest.mark.parametrize("restore_count", [1, 2])
+@pytest.mark.parametrize("has_present_state", [False, True])
+@pytest.mark.parametrize(
+    "query",
+    [
+        lambda namespace: namespace.list_directory(ListDirectory(DIRECTORY)),
+        lambda namespace: namespace.list_directory(ListDirectory("/", is_recursive=True)),
+        lambda namespace: namespace.resolve_dataset([DIRECTORY], USER),
+        lambda namespace: namespace.resolve_dataset([f"{DIRECTORY}/*/result"], USER),
+        lambda namespace: namespace.resolve_dataset(["/**/result"]),
+        lambda namespace: namespace.pending_names.check_path(f"{DIRECTORY}/later"),
+    ],
+)
+def test_query_that_may_omit_an_output_of_late_servers_waits(cluster, query, has_present_state, restore_count):
+    cluster.save_output("earlier", f"{DIRECTORY}/earlier/result")
+    backup = cluster.create_backup()
+    cluster.save_output("later", f"{DIRECTORY}/later/result")
+    for site in ("archive", "east"):
+        cluster.stop_servers(site)
+    for index in range(restore_count):
+        cluster.restore_backup(backup, has_present_state=has_present_state or index > 0)
+    namespace = cluster.core.context.namespace
+    with pytest.raises(UnavailableError, match="awaits the block servers archive-0"):
+        query(namespace)
+    assert namespace.list_directory(ListDirectory("/")).entries
+    if has_present_state:
+        assert len(namespace.resolve_dataset([f"{DIRECTORY}/e*/result"], USER)) == 1
+        assert len(namespace.list_directory(ListDirectory("/outputs")).entries) == 1
+    cluster.stopped.clear()
+    cluster.run_search()
+    query(namespace)
+    assert len(cluster.state.outputs) == 2
+
+
+def test_rename_that_only_a_late_site_has_stored_delays_lookups_but_one_late_server_does_not(cluster):
+    cluster.save_output("first")
+    backup = cluster.create_backup()
+    cluster.stop_servers("archive")
+    cluster.acknowledge_request(RenameOutput(PATH, f"{PATH}2", False))
+    cluster.stopped.clear()
+    cluster.stop_servers("east")
+    cluster.restore_backup(backup)
+    with pytest.raises(UnavailableError):
+        cluster.core.context.namespace.pending_names.check_path(PATH)
+    cluster.stopped = {"east-0"}
+    cluster.run_search()
+    assert [file.path for file in cluster.core.context.namespace.resolve_dataset([DIRECTORY])] == [f"{PATH}2"]
+
+
+@pytest.mark.parametrize("disk_id", ["disk", "replaced"])
+def test_output_without_pieces_and_markers_is_removed_or_fails_its_readers(cluster, disk_id):
+    cluster.save_output("removed")
+    backup = cluster.create_backup()
+    cluster.disks.clear()
+    for name in cluster.state.servers:
+        cluster.disks[name].disk_id = disk_id
+    cluster.stopped.add("west-0")
+    cluster.restore_backup(backup)
+    with pytest.raises(UnavailableError, match="west-0"):
+        cluster.core.context.namespace.list_directory(ListDirectory(DIRECTORY))
+    cluster.stopped.clear()
+    cluster.run_search()
+    assert not cluster.state.recoveries and (PATH in cluster.state.outputs) == (disk_id == "replaced")
+    if disk_id == "replaced":
+        with pytest.raises(IntegrityError, match="on no block server"):
+            cluster.core.context.namespace.resolve_dataset([DIRECTORY], USER)
+        assert not cluster.save_output("again").is_lost
+
+
+def test_output_on_servers_that_are_given_up_fails_its_dataset(cluster):
+    backup = cluster.create_backup()
+    cluster.save_output("first")
+    cluster.stopped = {name for name, disk in cluster.disks.items() if disk.pieces}
+    cluster.restore_backup(backup, has_present_state=True)
+    cluster.call(SetDraining(tuple(cluster.stopped), True), SERVICE)
+    cluster.advance_time(LOST_TIMEOUT + 5)
+    cluster.run_search()
+    with pytest.raises(IntegrityError, match="on no block server"):
+        cluster.core.context.namespace.resolve_dataset([DIRECTORY], USER)
+
+
+def test_repair_that_finished_after_the_backup_is_sealed_without_its_sources(cluster):
+    output = cluster.save_output("first")
+    manifest = next(piece.record for disk in cluster.disks.values() for piece in disk.pieces.values())
+    (layout,) = cluster.core.context.servers.list_active_layouts("west")
+    replica = cluster.core.context.create_replica(output, layout, is_durable=True)
+    backup, key = cluster.create_backup(), PieceKey(output.content_id, replica.generation)
+    for disk in cluster.disks.values():
+        disk.tombstones, disk.pieces = set(disk.pieces), {}
+    for name, numbers in layout.map_pieces(output.content_id, output.size).items():
+        cluster.disks[name].pieces[key] = PieceInfo(key, sorted(numbers), 0, manifest)
+    cluster.restore_backup(backup)
+    assert cluster.state.outputs[PATH] == output and cluster.get_states(output.file_id)["west"] == "SEALED"
+
+
+def test_restore_keeps_the_cached_replicas_of_a_site_under_maintenance(cluster):
+    cluster.apply_changes([CatalogSegment("segment", 0, 2, 0)])
+    backup = cluster.create_backup()
+    (layout,) = cluster.core.context.servers.list_active_layouts("west")
+    replicas = [Replica(file_id, "west", ReplicaState.SEALED, 9, layout.layout_id, 1, file_id) for file_id in (1, 2)]
+    cluster.apply_changes([*replicas, RecallCompletion(1, 1000.0), Maintenance("west-0", 5000.0)])
+    assert keep_present_outputs(backup, cluster.state) is MissingNames.NONE
+    assert list(backup.files.iterate_replicas()) == replicas[:1]
+    assert (backup.files.get_recall_time(1), backup.next_generation) == (1000.0, 1)
+
+
+@pytest.mark.parametrize(("old_name", "new_name"), [("a/file", "c"), ("a", "a/file")])
+def test_listing_neither_repeats_nor_omits_entries_if_the_last_of_a_page_changes(cluster, old_name, new_name):
+    for name in (old_name, "a.txt", "b"):
+        cluster.save_output(name, f"{DIRECTORY}/{name}")
+    namespace = cluster.core.context.namespace
+    first = namespace.list_directory(ListDirectory(DIRECTORY, limit=1 + ("/" in old_name)))
+    cluster.call(RemoveOutput(f"{DIRECTORY}/{old_name}"))
+    cluster.save_output("new", f"{DIRECTORY}/{new_name}")
+    second = namespace.list_directory(ListDirectory(DIRECTORY, start_after=first.cursor))
+    assert [entry.path for entry in first.entries + second.entries].count(f"{DIRECTORY}/a.txt") == 1

@@ -45,9 +45,9 @@ from costage.protocol.user_api import (
     Locations,
     OutputLease,
     StatPath,
+    describe_lost_output,
 )
 from costage.store.follower import StateFollower
-from costage.store.output_names import require_latest_version
 
 PEER_TIMEOUT = 1.5
 """For etcd and the broker; below the time after which a client turns to another agent."""
@@ -102,7 +102,7 @@ class LookupService:
                 return result
         await self._synchronize_state(any(map(is_output_path, paths)))
         for path in filter(is_output_path, paths):
-            require_latest_version(self._namespace, self._state, path)
+            self._namespace.pending_names.check_path(path)
         return read()
 
     async def _add_shared_paths(self, identity: Identity, paths: list[str]) -> Identity:
@@ -139,17 +139,20 @@ class LookupService:
         identity = self._state.add_shared_paths(identity)
         identity.require_stat(path)
         if path == f"{OUTPUT_ROOT}/{identity.user}" and not self._namespace.is_directory(path):
+            self._namespace.pending_names.check_tree(path)
             return Listing([], has_more=False)
         while True:
             listing = self._namespace.list_directory(request)
             entries = [entry for entry in listing.entries if identity.can_stat(entry.path)]
             searched_path = (
-                listing.searched_path if listing.searched_path and identity.can_stat(listing.searched_path) else ""
+                listing.searched_path
+                if listing.searched_path and identity.can_stat(listing.searched_path.removesuffix("/"))
+                else ""
             )
             # The client continues after a path that it may see.
             if entries or searched_path or not listing.has_more:
                 return Listing(entries, listing.has_more, searched_path)
-            request = replace(request, start_after=listing.searched_path or listing.entries[-1].path)
+            request = replace(request, start_after=listing.cursor)
             await asyncio.sleep(0)
 
     async def locate_files(self, identity: Identity, request: LocateFiles) -> Locations:
@@ -305,6 +308,8 @@ class LookupService:
             return replace(located, location=replace(located.location, replicas=()), failure=mismatch)
         if usable:
             return located
+        if output and output.is_lost:
+            return replace(located, failure=describe_lost_output(file.path))
         if failure := self._state.file_failures.get(file.file_id):
             return replace(located, failure=failure.message)
         if estimate and estimate.wait_reason:

@@ -9,7 +9,7 @@ from costage.broker.context import BrokerContext, Handlers
 from costage.broker.storage.outputs import OutputNames
 from costage.broker.storage.shared_files import plan_append_undo
 from costage.broker.storage.uploads import UploadManager
-from costage.model.errors import AccessDeniedError, ConflictError, UsageError
+from costage.model.errors import AccessDeniedError, ConflictError, UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import STARVATION_CODE, Job, JobState, JobStatus, find_stop_notice, merge_usages
 from costage.model.paths import get_job_output_directory
@@ -78,9 +78,15 @@ class TaskOutputs:
     def handle_tick(self, now: float) -> None:
         """Clear the directories of requeued jobs. A job is not launched while it has a cursor."""
         context, cursors, remaining_count = self._context, self._context.output_scan_cursors, _SCAN_BATCH_SIZE
-        while cursors and remaining_count > 0 and not context.namespace.get_stale_kinds():
-            job_id, cursor = next(iter(cursors.items()))
+        for job_id, cursor in list(cursors.items()):
+            if remaining_count <= 0 or context.namespace.get_stale_kinds():
+                return
             directory = get_job_output_directory(context.state.jobs[job_id].user, job_id)
+            try:
+                for path in (directory, *(context.state.job_statuses[job_id].appended_paths or ())):
+                    context.namespace.pending_names.check_tree(path)
+            except UnavailableError:
+                continue  # The recovery search may yet add a file of an earlier attempt.
             outputs = list(itertools.islice(context.namespace.iterate_outputs(directory, cursor), remaining_count))
             self._names.move_superseded_outputs(now, select_superseded_outputs(context.state, job_id, outputs), job_id)
             if len(outputs) < remaining_count:

@@ -18,6 +18,7 @@ from costage.broker.recovery.labels import LabelWriter
 from costage.broker.recovery.search import connect_block_servers, finish_recoveries
 from costage.broker.tape.clock import LeaderClock, extend_recall_windows
 from costage.model.jobs import JobState, JobStatus
+from costage.model.records import MissingNames
 from costage.model.state import Change
 from costage.protocol.capabilities import load_cluster_keys
 from costage.store.etcd import connect_etcd
@@ -96,7 +97,8 @@ class Term:
         # An empty log is no proof of a new cluster: the block servers may have outlived all control state.
         if self._follower.is_etcd_behind or not (self._writer.head.sequence and self._writer.can_extend_checkpoint()):
             await self._restore_environments()
-            await self._writer.rewrite_state()
+            is_complete = self._writer.head.sequence and not self._follower.is_etcd_behind
+            await self._writer.rewrite_state(MissingNames.NONE if is_complete else MissingNames.LATEST)
 
     async def _restore_environments(self) -> None:
         """Put those that etcd has lost. `EnvironmentCollector` then deletes any that no job needs."""

@@ -123,7 +123,7 @@ class Client:
             yield from listing.entries
             if not listing.has_more:
                 return
-            request = replace(request, start_after=listing.searched_path or listing.entries[-1].path)
+            request = replace(request, start_after=listing.cursor)
 
     def list_complete_directory(self, path: PathArgument, *, recursive: bool = False) -> list[Entry]:
         """Like `list_directory`, but raise ConflictError if the entries are only a part of a job's result."""

@@ -237,6 +237,8 @@ class Output(Record, frozen=True):
     """Task `task_index` has appended to another task's version, or updated it."""
     open_writers: OpenWriters | None = None
     """None if the output is complete, or if its unfinished writers are unknown."""
+    is_lost: bool = False
+    """A recovery found neither its data nor evidence of its removal."""
     task_runs: tuple[TaskRuns, ...] = ()
     """Whose data this version has. Empty if that is only the run that saved it."""
 
@@ -285,6 +287,15 @@ class UploadManifest(msgspec.Struct, frozen=True):
         return msgspec.msgpack.encode(self)
 
 
+class MissingNames(enum.IntEnum):
+    """Which changes of output names neither the recovered state nor its `PendingOutput` records may have."""
+
+    NONE = 0
+    LATEST = 1
+    """Those that no reachable agent or broker has received. An empty state starts with this value too."""
+    ANY = 2
+
+
 class Recovery(Record, frozen=True):
     """Committed deltas may be missing before this one. Until its removal, no earlier unknown piece is deleted."""
 
@@ -298,6 +309,9 @@ class Recovery(Record, frozen=True):
     """The three counters skip every value that the missing deltas may have used."""
     pending_servers: tuple[str, ...] | None = None
     """The block servers that have yet to be listed; None until those that answer are accounted for."""
+    missing_names: MissingNames = MissingNames.LATEST
+    disk_ids: tuple[str, ...] = ()
+    """The disks that the servers had in the recovered state."""
 
     def follows_generation(self, generation: int) -> bool:
         if generation < PROVISIONAL_GENERATION_BASE:
@@ -347,6 +361,10 @@ class PendingOutput(Record, frozen=True):
     """A tombstone has deleted one of its replicas, or a later output needs its path."""
     label: Output | None = None
     """Its intended name, if it has been given a fallback path or has no file id."""
+    was_listed: bool = False
+    """The state before the restore had the output, so it keeps its name even if its data is not found."""
+    is_absent: bool = False
+    """The state before the restore lacked the output, or no server that has answered has a piece of it."""
 
 
 class Receipt(Record, frozen=True):

@@ -20,6 +20,10 @@ ABSENT_CONTENT_ID = -1
 _OPTION_HINT = "use --allow-incomplete, or allow_incomplete in Python and HTTP"
 
 
+def describe_lost_output(path: str) -> str:
+    return f"{path}: the recovery of the control state found its data on no block server: remove or replace it"
+
+
 def build_incomplete_error(path: str) -> ConflictError:
     return ConflictError(f"{path} is incomplete: its writer has not closed it; to read it anyway, {_OPTION_HINT}")
 
@@ -56,6 +60,10 @@ class Entry(msgspec.Struct, frozen=True):
     """How many more disk failures the disk copies survive; -1 if they lack a block. None in listings."""
     open_writers: OpenWriters | None = None
 
+    @property
+    def sort_key(self) -> str:
+        return self.path + "/" * self.is_directory
+
 
 class StatPath(Request[Entry], frozen=True):
     path: str
@@ -67,7 +75,11 @@ class Listing(msgspec.Struct, frozen=True):
     entries: list[Entry]
     has_more: bool
     searched_path: str = ""
-    """If set, the next page starts after this path instead of the last entry."""
+    """If set, the next page starts after this path instead of the last entry. A directory ends with "/"."""
+
+    @property
+    def cursor(self) -> str:
+        return self.searched_path or self.entries[-1].sort_key
 
 
 class ListDirectory(Request[Listing], frozen=True):
@@ -75,6 +87,7 @@ class ListDirectory(Request[Listing], frozen=True):
     is_recursive: bool = False
     """List all files below `path`, and no directories."""
     start_after: str = ""
+    """An `Entry.sort_key`. The entry may have been removed, or have changed its type, since the previous page."""
     limit: int = MAX_LISTING_ENTRY_COUNT
     name_prefix: str = ""
     """Omit the entries whose name does not start with this."""

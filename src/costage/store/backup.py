@@ -190,11 +190,11 @@ async def _replace_state(
         present = await _read_latest_state(etcd, peers)
         keep_present_settings(logged.state, present)
         keep_present_reruns(logged.state, present)
-        await asyncio.to_thread(keep_present_outputs, logged.state, present)
+        missing_names = await asyncio.to_thread(keep_present_outputs, logged.state, present)
         # An earlier restore of this backup has used the ids that follow the skipped ones.
         logged.state.next_job_id = max(logged.state.next_job_id, present.next_job_id)
         await writer.write_entries(environments)
-        await writer.rewrite_state()
+        await writer.rewrite_state(missing_names)
 
     rewrite = asyncio.create_task(rewrite_after_lease())
     while not rewrite.done():

@@ -14,6 +14,7 @@ from typing import TypeVar
 
 from costage.model.errors import (
     AccessDeniedError,
+    IntegrityError,
     PathIsDirectoryError,
     PathNotFoundError,
     QuotaExceededError,
@@ -22,13 +23,22 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, check_glob_match, is_output_path, is_within, normalize_path
+from costage.model.patterns import may_select_path
 from costage.model.records import FileInfo, Output, ReplicaState
 from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
 from costage.model.state import Change, ClusterState
-from costage.protocol.user_api import MAX_LISTING_ENTRY_COUNT, Entry, ListDirectory, Listing, build_incomplete_error
+from costage.protocol.user_api import (
+    MAX_LISTING_ENTRY_COUNT,
+    Entry,
+    ListDirectory,
+    Listing,
+    build_incomplete_error,
+    describe_lost_output,
+)
 from costage.store.catalog import Catalog, FinishedJob
 from costage.store.file_columns import FileColumns, build_columns
 from costage.store.job_outputs import JobOutputs
+from costage.store.pending_names import PendingNames
 
 MAX_DATASET_FILE_COUNT = 100_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
@@ -55,6 +65,11 @@ def _get_range(directory: str) -> tuple[str, str]:
 def _get_successor(path: str) -> str:
     """Return a bound that sorts after `path` and before every later path, since paths have no control characters."""
     return path + "\x01"
+
+
+def _get_position_after(sort_key: str) -> str:
+    path = normalize_path(sort_key)
+    return _get_range(path)[1] if sort_key.endswith("/") else _get_successor(path)
 
 
 def _can_stat_all(identity: Identity, paths: Sequence[str]) -> bool:
@@ -97,6 +112,7 @@ class Namespace:
         """The file ids of which segments that are not yet loaded remove some."""
         self._output_sizes: Counter[str] | None = None
         self._job_outputs = JobOutputs(state, self.find_job, self.iterate_outputs)
+        self.pending_names = PendingNames(state, self.get_output, self.get_files, self.is_directory)
         state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
@@ -290,11 +306,12 @@ class Namespace:
         path = normalize_path(request.path)
         if not 1 <= request.limit <= MAX_LISTING_ENTRY_COUNT:
             raise UsageError(f"invalid limit {request.limit}: expected 1 to {MAX_LISTING_ENTRY_COUNT}")
+        (self.pending_names.check_tree if request.is_recursive else self.pending_names.check_children)(path)
         if not (entry := self.stat_path(path)).is_directory:
             return Listing([entry], has_more=False)
         start, end = _get_range(path)
         if request.start_after:
-            start = max(start, self._get_position_after(normalize_path(request.start_after)))
+            start = max(start, _get_position_after(request.start_after))
         if request.name_prefix and path != "/":
             prefix = f"{path}/{request.name_prefix}"
             start, end = max(start, prefix), prefix + _MAX_CHARACTER
@@ -303,20 +320,18 @@ class Namespace:
             scan_files = functools.partial(self.catalog.search_files, len(path) + 1, request.file_pattern)
             if last_path := self.catalog.find_path(start, end, MAX_SEARCHED_FILE_COUNT):
                 searched_path = f"{path}/{last_path[len(path) + 1 :].partition('/')[0]}"
-                end = self._get_position_after(searched_path)
+                searched_path += "/" * (searched_path != last_path)
+                end = _get_position_after(searched_path)
         children = (
             self._scan_range(start, end) if request.is_recursive else self._scan_children(path, start, end, scan_files)
         )
         entries = [self._build_entry(child) for child in itertools.islice(children, request.limit + 1)]
         output_root = self._build_entry(OUTPUT_ROOT)
         if path == "/" and not request.is_recursive and start <= OUTPUT_ROOT + "/" and output_root not in entries:
-            bisect.insort(entries, output_root, key=lambda entry: entry.path + "/" * entry.is_directory)
+            bisect.insort(entries, output_root, key=attrgetter("sort_key"))
         if len(entries) > request.limit:
             return Listing(entries[: request.limit], has_more=True)
         return Listing(entries, bool(searched_path), searched_path)
-
-    def _get_position_after(self, path: str) -> str:
-        return _get_range(path)[1] if self.is_directory(path) else _get_successor(path)
 
     def resolve_dataset(
         self, specifications: Iterable[str], identity: Identity | None = None, *, allow_incomplete: bool = False
@@ -336,6 +351,8 @@ class Namespace:
                 denial = AccessDeniedError(
                     f"{pattern}: access denied to {identity.user}: the token's scopes do not cover it"
                 )
+            if may_select_path("/".join(pattern.split("/")[:2]), OUTPUT_ROOT):
+                self.pending_names.check_tree(root, functools.partial(may_select_path, pattern))
             has_match, searched_directories = False, []
             for file in self._match_pattern(pattern):
                 scanned_count += 1
@@ -346,6 +363,8 @@ class Namespace:
                     if denial and not is_output_path(file.path):
                         raise denial
                 elif file:
+                    if isinstance(file, Output) and file.is_lost:
+                        raise IntegrityError(describe_lost_output(file.path))
                     if isinstance(file, Output) and not allow_incomplete:
                         if not file.is_complete:
                             raise build_incomplete_error(file.path)

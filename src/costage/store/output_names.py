@@ -3,7 +3,7 @@
 import posixpath
 from collections.abc import Iterable
 
-from costage.model.errors import PathExistsError, PathIsDirectoryError, UnavailableError
+from costage.model.errors import PathExistsError, PathIsDirectoryError
 from costage.model.identity import Identity
 from costage.model.paths import parse_job_output_path
 from costage.model.records import Output
@@ -40,17 +40,6 @@ def _find_task_index(output: Output, task_count: int) -> int | None:
     job_id, directory_index = parse_job_output_path(output.path)
     is_task_directory = job_id == output.job_id and directory_index is not None and directory_index < task_count
     return directory_index if output.task_index is None and is_task_directory else output.task_index
-
-
-def require_latest_version(namespace: Namespace, state: ClusterState, path: str) -> None:
-    """Raise while a recovery knows of a later version of `path` than the namespace has."""
-    for pending in state.pending_outputs.values():
-        if pending.file_id < 0 and (label := pending.label) and label.path == path:
-            holder = namespace.get_output(path)
-            if holder is None or (holder.content_id != label.content_id and holder.named_at < label.named_at):
-                names = ", ".join(state.list_unsearched_servers())
-                cause = f"awaits the block servers {names}" if names else "has yet to copy it"
-                raise UnavailableError(f"{path}: the recovery of its latest version {cause}")
 
 
 def check_output_name(

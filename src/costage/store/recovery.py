@@ -2,6 +2,7 @@
 
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
+    MissingNames,
     Recovery,
     Removal,
     ReplicaRemoval,
@@ -16,7 +17,9 @@ _SKIPPED_JOB_COUNT = 1_000_000
 _SKIPPED_LAYOUT_COUNT = 10_000
 
 
-def begin_recovery(state: ClusterState, epoch: int, now: float) -> None:
+def begin_recovery(
+    state: ClusterState, epoch: int, now: float, missing_names: MissingNames = MissingNames.LATEST
+) -> None:
     now = max(now, state.time)
     first_lost_generation, lost_since = state.next_generation, state.time
     # Whatever is in progress may have been committed, so its abort must not tombstone its pieces.
@@ -39,6 +42,8 @@ def begin_recovery(state: ClusterState, epoch: int, now: float) -> None:
         next_generation=max(state.next_generation, int(now * _GENERATIONS_PER_SECOND)),
         next_job_id=state.next_job_id + has_history * _SKIPPED_JOB_COUNT,
         next_layout_id=state.next_layout_id + has_history * _SKIPPED_LAYOUT_COUNT,
+        missing_names=missing_names,
+        disk_ids=tuple(server.disk_id for server in state.servers.values()),
     )
     state.apply(recovery)
     state.settings_lost_since = max(state.settings_lost_since, state.time)

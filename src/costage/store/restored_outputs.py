@@ -1,26 +1,76 @@
 """Passes to the recovery search what the state before a restore knew, and the block servers may not."""
 
-import numpy as np
+import bisect
 
-from costage.model.records import PendingOutput, ReplicaState
+import numpy as np
+from msgspec.structs import replace
+
+from costage.model.jobs import JobState
+from costage.model.records import MissingNames, PendingOutput, RecallCompletion, ReplicaState
+from costage.model.segments import SegmentKind
 from costage.model.state import ClusterState
 
 
-def keep_present_outputs(restored: ClusterState, present: ClusterState) -> None:
-    """A label or a removal marker may still await its server, and a marker expires."""
+def keep_present_outputs(restored: ClusterState, present: ClusterState) -> MissingNames:
+    """The servers of a label or a removal marker may be late, and a marker expires. Return what remains unknown."""
     # Without its layout, each later replica would have to be copied.
     for layout in present.layouts.values():
         if layout.layout_id not in restored.layouts and restored.servers.keys() >= set(layout.servers):
             restored.apply(layout)
     for removed in present.removed_contents.values():
         restored.apply(removed)
+    _keep_names(restored, present)
+    if not (present.emptied_at == restored.emptied_at and present.time >= restored.time):
+        return MissingNames.ANY
+    _mark_absent_outputs(restored, present)
+    _keep_completed_jobs(restored, present)
+    _keep_replicas_under_maintenance(restored, present)
+    later_segments = [each for key, each in present.segments.items() if key not in restored.segments]
+    if any(segment.kind is SegmentKind.OUTPUTS for segment in later_segments) or any(
+        not output.renamed_at and output != restored.outputs.get(path) for path, output in present.outputs.items()
+    ):
+        return MissingNames.ANY
+    return max((recovery.missing_names for recovery in present.recoveries.values()), default=MissingNames.NONE)
+
+
+def _keep_names(restored: ClusterState, present: ClusterState) -> None:
+    # The present state may have an open search of its own.
+    records = {key: each for key, each in present.pending_outputs.items() if each.label}
     for output in present.outputs.values():
-        is_decided = output.content_id not in present.pending_outputs
-        is_known = output == restored.outputs.get(output.path) or output.content_id in restored.pending_outputs
-        if output.renamed_at and is_decided and not is_known:
-            restored.apply(PendingOutput(output.content_id, -1, label=output))
-    if present.emptied_at == restored.emptied_at and present.time > restored.time:
-        _mark_absent_outputs(restored, present)
+        pending = present.pending_outputs.get(output.content_id) or PendingOutput(output.content_id, -1)
+        label = pending.label if pending.label and pending.label.renamed_at >= output.renamed_at else output
+        records[output.content_id] = replace(pending, label=label, was_listed=not pending.is_absent)
+    for content_id, record in records.items():
+        if record.label and record.label.renamed_at and record.label != restored.outputs.get(record.label.path):
+            pending = restored.pending_outputs.get(content_id) or PendingOutput(content_id, -1)
+            if not (pending.label and pending.label.renamed_at > record.label.renamed_at):
+                restored.apply(replace(pending, label=record.label, was_listed=record.was_listed))
+
+
+def _keep_completed_jobs(restored: ClusterState, present: ClusterState) -> None:
+    """Their outputs are whole results. Any other later job could be retried, with file ids that the restore reuses."""
+    for job_id in [job_id for job_id in present.jobs if job_id >= restored.next_job_id]:
+        if present.job_statuses[job_id].state is JobState.COMPLETED:
+            restored.apply(present.jobs[job_id])
+            restored.apply(present.job_statuses[job_id])
+
+
+def _keep_replicas_under_maintenance(restored: ClusterState, present: ClusterState) -> None:
+    """Recalls then need not wait until the search has listed those servers' cached files."""
+    segments = [
+        each for key, each in restored.segments.items() if each.file_count and present.segments.get(key) == each
+    ]
+    bounds = sorted(each.first_file_id + offset for each in segments for offset in (0, each.file_count))
+    # The search takes every generation from this one on for lost.
+    next_generation = restored.next_generation
+    for site in sorted({server.site for name, server in present.servers.items() if name in present.maintenances}):
+        for replica in present.files.iterate_replicas(site):
+            is_archive_file = bisect.bisect_right(bounds, replica.file_id) % 2
+            if is_archive_file and replica.is_readable and replica.layout_id in restored.layouts:
+                restored.apply(replica)
+                if recalled_at := present.files.get_recall_time(replica.file_id):
+                    restored.apply(RecallCompletion(replica.file_id, recalled_at))
+    restored.next_generation = next_generation
 
 
 def _mark_absent_outputs(restored: ClusterState, present: ClusterState) -> None:
@@ -30,7 +80,8 @@ def _mark_absent_outputs(restored: ClusterState, present: ClusterState) -> None:
         for columns in present.files.iterate_columns()
     ]
     present_ids = np.concatenate([np.zeros(1, np.uint64), *live_ids], dtype=np.uint64, casting="unsafe")
-    present_ids.sort()
+    absent_ids = {key for key, pending in present.pending_outputs.items() if pending.is_absent}
+    present_ids = np.setdiff1d(present_ids, np.fromiter(absent_ids, np.uint64))
     for columns in restored.files.iterate_columns():
         content_ids = columns["content_id"].astype(np.uint64)
         is_absent = present_ids.take(present_ids.searchsorted(content_ids), mode="clip") != content_ids
@@ -39,4 +90,6 @@ def _mark_absent_outputs(restored: ClusterState, present: ClusterState) -> None:
             content_ids[is_absent].tolist(), columns["file_id"][is_absent].tolist(), strict=True
         ):
             pending = restored.pending_outputs.get(content_id)
-            restored.apply(PendingOutput(content_id, file_id, True, pending.label if pending else None))
+            may_be_removed = content_id not in absent_ids or present.pending_outputs[content_id].may_be_removed
+            label = pending.label if pending else None
+            restored.apply(PendingOutput(content_id, file_id, may_be_removed, label, is_absent=True))

@@ -21,7 +21,9 @@ async def send_listing(
         entries = client.fetch_entries(ListDirectory(path, start_after=start_after))
         page = list(itertools.islice(entries, MAX_LISTING_ENTRY_COUNT))
         client.check_selection(path, page)
-        return "".join(map(format_entry, page)).encode(), page[-1].path if len(page) == MAX_LISTING_ENTRY_COUNT else ""
+        return "".join(map(format_entry, page)).encode(), page[-1].sort_key if len(
+            page
+        ) == MAX_LISTING_ENTRY_COUNT else ""
 
     body, cursor = await run_query(partial(format_page, ""))
     body = header.encode() + body

@@ -49,9 +49,13 @@ class JobDependencies:
                 self._due_ids[job_id] = None
         self._due_ids = dict.fromkeys(filter(blocked_ids.__contains__, self._due_ids))
         for job_id in [each for each in self._due_ids if each not in context.output_scan_cursors][:_BATCH_SIZE]:
-            with isolate_job(context, self._lifecycle, now, job_id):
-                self._examine_job(now, jobs[job_id])
-            del self._due_ids[job_id]
+            try:
+                with isolate_job(context, self._lifecycle, now, job_id):
+                    self._examine_job(now, jobs[job_id])
+                del self._due_ids[job_id]
+            except UnavailableError:
+                # A dataset that waits for a recovery search must not delay other jobs.
+                self._due_ids[job_id] = self._due_ids.pop(job_id)
             if context.is_tick_overdue():
                 return
 

@@ -72,7 +72,7 @@ def decode_marker(marker: PieceKey) -> RemovedContent:
 
 
 def _needs_label(output: Output) -> bool:
-    return bool(output.renamed_at) or (output.task_index is not None and output.is_complete)
+    return not output.is_lost and (bool(output.renamed_at) or (output.task_index is not None and output.is_complete))
 
 
 def _get_disk_state(server: Change | None) -> tuple[str, bool] | None:

@@ -8,6 +8,7 @@ import random
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Container, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,6 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
+from costage.broker.recovery.absent_outputs import AbsentOutputs
 from costage.broker.recovery.labels import MARKER_GENERATION_BASE, decode_marker, encode_marker
 from costage.broker.recovery.layouts import HeldBlocks, find_layout, infer_holdings, is_piece_in_layout
 from costage.broker.recovery.names import assign_name, build_output, find_output, list_conflicts, parse_manifest
@@ -28,11 +30,13 @@ from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     FileInfo,
+    MissingNames,
     Output,
     PendingOutput,
     RecallCompletion,
     Removal,
     Replica,
+    ReplicaRemoval,
     ReplicaState,
     Server,
     ServerState,
@@ -49,6 +53,7 @@ from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer, Piec
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.tls import create_client_context
 from costage.store.catalog import Catalog
+from costage.store.pending_names import may_hide_names
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 
@@ -121,6 +126,7 @@ class PieceSearch:
         self._initial_layouts = dict(state.layouts)
         """The broker removes a layout that no recorded replica uses."""
         self._initial_index: ContentIndex | None = None
+        self._absent_outputs = AbsentOutputs(FileTable())
         pending_outputs = state.pending_outputs.values()
         self._recovered_file_ids = {each.content_id: each.file_id for each in pending_outputs if each.file_id >= 0}
         self.removed_servers: Container[str] = ()
@@ -148,7 +154,9 @@ class PieceSearch:
     async def run_pass(self) -> None:
         """Account for the pieces of each server that answers, and end the recovery once no server or output is left."""
         # With millions of files, this takes longer than the leader's lease.
-        self._initial_index = self._initial_index or await asyncio.to_thread(_index_contents, self._initial_files)
+        if self._initial_index is None:
+            self._absent_outputs = await asyncio.to_thread(AbsentOutputs, self._initial_files)
+            self._initial_index = await asyncio.to_thread(_index_contents, self._initial_files)
         await _run_concurrently(self._list_server, self._list_pending_servers(), _SERVER_CONCURRENCY)
         for kind in (SegmentKind.FILES, SegmentKind.OUTPUTS):
             self._context.namespace.require_segments(kind)
@@ -156,6 +164,7 @@ class PieceSearch:
         await _run_concurrently(self._apply_marker, self._unapplied_markers, 1)
         known_ids = [content_id for content_id in self._pending_ids if self._find_file_id(content_id) is not None]
         await _run_concurrently(self._recover_file, known_ids, _FILE_CONCURRENCY)
+        await self._examine_absent_outputs()
         await _run_concurrently(self._remove_erased_output, self._suspect_file_ids, 1)
         await _run_concurrently(self._apply_label, self._labels, 1)
         versions: defaultdict[str, list[int]] = defaultdict(list)
@@ -174,9 +183,65 @@ class PieceSearch:
         for content_id, label in self._labels.items():
             if label.renamed_at and self._find_file_id(content_id) is None:
                 is_removed = content_id in self._removed_ids or content_id in state.removed_contents
-                pending = None if is_removed else PendingOutput(content_id, -1, label=label)
-                if pending != state.pending_outputs.get(content_id):
+                old = state.pending_outputs.get(content_id)
+                pending = None if is_removed else replace(old or PendingOutput(content_id, -1), label=label)
+                if pending != old:
                     self._runner.apply_changes([pending or Removal("PendingOutput", content_id)])
+
+    async def _examine_absent_outputs(self) -> None:
+        state, server_names = self._state, [server.name for server in self._list_pending_servers()]
+        missing_names = max((each.missing_names for each in state.recoveries.values()), default=MissingNames.NONE)
+        if missing_names is MissingNames.ANY and not may_hide_names(state, server_names):
+            await _run_concurrently(self._mark_absent_output, self._absent_outputs.list_file_ids(), 1)
+        if not server_names and (records := self._list_absent_outputs()):
+            disk_ids = {disk_id for recovery in state.recoveries.values() for disk_id in recovery.disk_ids}
+            names = sorted(self._listed_servers)
+            statuses = await asyncio.gather(*(self._call_server(name, ServerAdmin.get_status) for name in names))
+            replaced_names = {name for name, each in zip(names, statuses, strict=True) if each.disk_id not in disk_ids}
+            await _run_concurrently(partial(self._resolve_absent_output, replaced_names), records, _FILE_CONCURRENCY)
+
+    def _list_absent_outputs(self) -> list[PendingOutput]:
+        return [pending for pending in self._state.pending_outputs.values() if pending.is_absent]
+
+    async def _mark_absent_output(self, file_id: int) -> None:
+        # Earlier releases may have stored no piece of an empty output.
+        if (output := find_output(self._context.namespace, file_id)) and (output.size or output.renamed_at):
+            self._runner.apply_changes([replace(self._get_pending_output(output), is_absent=True)])
+        self._absent_outputs.discard_contents(each.content_id for each in self._initial_files.list_replicas(file_id))
+
+    async def _resolve_absent_output(self, replaced_names: set[str], pending: PendingOutput) -> None:
+        """An output was removed if the disks of a whole replica are present without it. Otherwise it may be lost."""
+        state, file_id = self._state, pending.file_id
+        has_blocks = bool(await self._list_stored_replicas(file_id))
+        if self._list_pending_servers():
+            return
+        if (output := find_output(self._context.namespace, file_id)) and output.content_id in self._pending_ids:
+            return
+        unsearched_sites = {each.site for name, each in state.servers.items() if name not in self._listed_servers}
+        was_deleted = len(unsearched_sites) < OUTPUT_SITE_COUNT and any(
+            self._initial_layouts[each.layout_id].is_readable(each.content_id, each.size, replaced_names)
+            for each in self._initial_files.list_replicas(file_id)
+            if each.state is ReplicaState.SEALED and each.site not in unsearched_sites
+        )
+        if output and not has_blocks:
+            if was_deleted or self._get_pending_output(output).may_be_removed:
+                self._remove_output(output)
+            elif not unsearched_sites:
+                self._runner.apply_changes(
+                    ReplicaRemoval(file_id, each.site) for each in state.files.list_replicas(file_id)
+                )
+                self._runner.apply_changes([replace(output, is_lost=True)])
+                _logger.error("no block server has data of the output %s", output.path)
+        self._runner.apply_changes([replace(state.pending_outputs[pending.content_id], is_absent=False)])
+
+    def _name_lost_outputs(self) -> None:
+        """A dataset must fail, not shrink, if the servers of one of its outputs were given up."""
+        for pending in list(self._state.pending_outputs.values()):
+            if pending.was_listed and pending.label and self._find_file_id(pending.content_id) is None:
+                conflicts = list_conflicts(self._context.namespace, pending.label.path)
+                if all(holder.named_at < pending.label.named_at for holder in conflicts):
+                    self._assign_name(replace(pending.label, file_id=self._state.next_file_id, is_lost=True))
+                    _logger.error("no block server has data of the output %s", pending.label.path)
 
     def _list_pending_servers(self) -> list[Server]:
         """An operator gives up a lost server by draining it, or by removing it from the configuration."""
@@ -190,8 +255,11 @@ class PieceSearch:
     def _record_progress(self) -> None:
         names = tuple(server.name for server in self._list_pending_servers())
         output_count = sum(self._candidates[content_id].manifest is not None for content_id in self._pending_ids)
+        has_open_items = self._suspect_file_ids or self._unapplied_markers or self._list_absent_outputs()
+        if is_finished := not (names or output_count or has_open_items):
+            self._name_lost_outputs()
         for recovery in list(self._state.recoveries.values()):
-            if not (names or output_count or self._suspect_file_ids or self._unapplied_markers):
+            if is_finished:
                 self._runner.apply_changes([Removal("PendingOutput", key) for key in self._state.pending_outputs])
                 self._runner.apply_changes([Removal("Recovery", recovery.epoch)])
             elif names != recovery.pending_servers:
@@ -217,6 +285,7 @@ class PieceSearch:
         while True:
             page = await admin.list_inventory(after_key)
             self._skip_lost_job_ids(piece.key for piece in page.pieces)
+            self._absent_outputs.discard_contents(piece.key.content_id for piece in page.pieces)
             for piece in page.pieces:
                 if self._state.is_generation_under_recovery(piece.key.generation):
                     self._examine_piece(server, piece)
@@ -234,12 +303,12 @@ class PieceSearch:
         self._listed_servers.add(server.name)
 
     def _skip_lost_job_ids(self, keys: Iterable[PieceKey]) -> None:
-        """A piece or tombstone from before an empty state shows that the cluster has issued job ids."""
+        """A piece or tombstone from before an empty state shows that the cluster has issued job ids and names."""
         for recovery in [each for each in self._state.recoveries.values() if not each.lost_since]:
             # Earlier states have used fewer ids than there were seconds.
             next_job_id = int(recovery.started_at)
             if recovery.next_job_id < next_job_id and any(recovery.follows_generation(key.generation) for key in keys):
-                self._runner.apply_changes([replace(recovery, next_job_id=next_job_id)])
+                self._runner.apply_changes([replace(recovery, next_job_id=next_job_id, missing_names=MissingNames.ANY)])
 
     def _examine_piece(self, server: Server, piece: PieceInfo) -> None:
         content_id, generation = piece.key
@@ -250,7 +319,11 @@ class PieceSearch:
         if replica := self._find_replica(piece.key, server.site):
             layout = self._state.layouts[replica.layout_id]
             is_deleted = replica.state is ReplicaState.DELETING
-            if is_deleted or is_piece_in_layout(layout, content_id, server.name, piece.block_numbers):
+            # An output's repair may have finished since, and its sources may be gone.
+            is_unsealed = replica.state is ReplicaState.FILLING and piece.record
+            if is_deleted or (
+                not is_unsealed and is_piece_in_layout(layout, content_id, server.name, piece.block_numbers)
+            ):
                 return
         candidate = self._candidates[content_id]
         candidate.holders[generation, server.site].update([server.name], layout.servers if replica else ())
@@ -309,14 +382,21 @@ class PieceSearch:
         replicas = [] if file_id is None else self._state.files.list_replicas(file_id)
         return [replica for replica in replicas if replica.state is not ReplicaState.DELETING]
 
+    async def _list_stored_replicas(self, file_id: int) -> list[Replica]:
+        """Return the live replicas of which a listed server has a piece."""
+        stored = []
+        for replica in self._list_live_replicas(file_id):
+            names = {name for name, server in self._state.servers.items() if server.site == replica.site}
+            if await self._query_blocks(PieceKey(replica.content_id, replica.generation), names):
+                stored.append(replica)
+        return stored
+
     async def _remove_erased_output(self, file_id: int) -> None:
         """Remove an output that has a tombstone and no data. A site that lost its disks has lost its tombstones too."""
         # Until every server has answered, the data may be in a replica that was created after the backup.
-        empty_copies, is_decided = set(), not self._list_pending_servers()
-        for replica in self._list_live_replicas(file_id) if is_decided else ():
-            names = {name for name, server in self._state.servers.items() if server.site == replica.site}
-            if not await self._query_blocks(PieceKey(replica.content_id, replica.generation), names):
-                empty_copies.add((replica.site, replica.generation))
+        is_decided, examined = not self._list_pending_servers(), self._list_live_replicas(file_id)
+        stored = await self._list_stored_replicas(file_id) if is_decided else examined
+        empty_copies = {(each.site, each.generation) for each in examined if each not in stored}
         output = find_output(self._context.namespace, file_id)
         replicas = self._list_live_replicas(file_id)
         if output and output.content_id in self._pending_ids:
@@ -432,18 +512,18 @@ class PieceSearch:
                 changes.append(replace(replica, file_id=file_id))
         return changes
 
+    async def _call_server(self, name: str, call: Callable[[ServerAdmin], Awaitable[_Item]]) -> _Item:
+        try:
+            return await call(ServerAdmin(self._pool, self._state.servers[name]))
+        except CostageError:
+            self._listed_servers.discard(name)
+            raise
+
     async def _query_blocks(self, key: PieceKey, names: set[str]) -> HeldBlocks:
-        servers = [self._state.servers[name] for name in names & self._listed_servers]
-
-        async def query_server(server: Server) -> list[PieceInfo]:
-            try:
-                return await ServerAdmin(self._pool, server).describe_pieces([key])
-            except CostageError:
-                self._listed_servers.discard(server.name)
-                raise
-
-        pairs = zip(servers, await asyncio.gather(*map(query_server, servers)), strict=True)
-        return {server.name: set(piece.block_numbers) for server, pieces in pairs for piece in pieces}
+        listed_names = sorted(names & self._listed_servers)
+        calls = (self._call_server(name, lambda admin: admin.describe_pieces([key])) for name in listed_names)
+        pairs = zip(listed_names, await asyncio.gather(*calls), strict=True)
+        return {name: set(piece.block_numbers) for name, pieces in pairs for piece in pieces}
 
     async def _recover_replicas(self, content_id: int, candidate: _Candidate) -> list[tuple[Replica, Layout]]:
         """Return a sealed replica, without a file id, for each site that has the whole file or has now received it."""

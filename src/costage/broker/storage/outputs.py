@@ -35,7 +35,7 @@ from costage.protocol.user_api import (
     RemoveOutputs,
     RenameOutput,
 )
-from costage.store.output_names import check_output_name, require_latest_version, select_superseded_outputs
+from costage.store.output_names import check_output_name, select_superseded_outputs
 
 MAX_DATASET_SPEC_SIZE = 500_000
 """The total length of the paths of one user's named datasets, which live in etcd."""
@@ -67,7 +67,7 @@ class OutputNames:
         }
 
     def check_name(self, identity: Identity, path: str, overwrite: bool) -> Output | None:
-        require_latest_version(self._context.namespace, self._context.state, path)
+        self._context.namespace.pending_names.check_path(path)
         if existing := check_output_name(self._context.namespace, self._context.state, identity, path, overwrite):
             self._require_unused([existing])
         return existing
@@ -193,7 +193,7 @@ class OutputNames:
         path = normalize_path(request.path)
         # The WLCG profile lets `storage.create` rename, so that an upload can use a temporary name.
         identity.require_write(path, modify=isinstance(request, RemoveOutput))
-        require_latest_version(self._context.namespace, self._context.state, path)
+        self._context.namespace.pending_names.check_path(path)
         self._context.namespace.get_file(path)
         self.check_version(path, request.expected_content_id)
         output = self._context.namespace.get_output(path)

@@ -41,7 +41,6 @@ from costage.protocol.upload_api import (
     UploadReservation,
     UploadSpec,
 )
-from costage.store.output_names import require_latest_version
 
 _EXPIRY_INTERVAL = 1.0
 
@@ -144,7 +143,7 @@ class UploadManager:
 
     def _check_replacement(self, identity: Identity, path: str, spec: UploadSpec) -> Output | None:
         """Raise unless the upload may get the name `path`; return the output that it would replace."""
-        require_latest_version(self._context.namespace, self._context.state, path)
+        self._context.namespace.pending_names.check_path(path)
         self._names.check_version(path, spec.expected_content_id)
         replaced = self._names.check_name(identity, path, spec.overwrite)
         if replaced and spec.is_update:

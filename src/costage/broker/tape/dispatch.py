@@ -11,6 +11,7 @@ from costage.model.records import (
     FailedRecall,
     FileFailure,
     FileInfo,
+    MissingNames,
     Recall,
     RecallCause,
     RecallCompletion,
@@ -132,12 +133,14 @@ class RecallDispatcher:
             self._context.apply(replace(recall, cause=RecallCause.COPIES_LOST))
 
     def _may_find_replicas(self) -> bool:
-        """Return whether a recovery has yet to list a server that is not lost."""
-        return any(
-            recovery.pending_servers is None or not self._context.servers.lost.issuperset(recovery.pending_servers)
-            for recovery in self._context.state.recoveries.values()
-            if recovery.lost_since
-        )
+        """Return whether a recovery has yet to list a server that is not lost, and whose replicas it does not know."""
+        state = self._context.state
+        for recovery in [recovery for recovery in state.recoveries.values() if recovery.lost_since]:
+            known_names = state.maintenances if recovery.missing_names is MissingNames.NONE else ()
+            names = recovery.pending_servers
+            if names is None or set(names).difference(self._context.servers.lost, known_names):
+                return True
+        return False
 
     def _assign_recalls(self, now: float, report: MoverReport) -> None:
         if self._may_find_replicas():
