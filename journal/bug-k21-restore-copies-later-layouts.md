@@ -7,10 +7,9 @@ servers, it delayed a drain by minutes.
 
 **Cause.** The restored state lacked the layouts that were created after the backup.
 
-**Fix.** The restore takes them from the present state, so the search registers those replicas where they are.
+**Fix.** The restore takes them, and moved cells, from the present state, so the search registers those replicas where they are.
 
 **Test.** `tests/unit/test_recovery_search.py`: `test_output_in_a_layout_that_only_the_present_state_has_needs_no_copy`.
 Two tests of `tests/cluster/test_restore.py` now withhold those layouts, so that they still cover the copies.
 
-**Cost.** Copies remain necessary if every copy of the state is lost, or if cells of a layout have moved since the
-backup.
+**Cost.** Copies remain necessary if every copy of the state is lost.

@@ -30,7 +30,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K28 | A recall always fails with an unknown message before 16 KiB of data, or with any unknown REST error. The file is deferred until an operator acts. Several missing files of a remote archive are deferred until another is delivered. | |
 | outside 9, 11 | Only one file is requested while a remote archive calls every file missing, or a door answers with a page that is not HTML. The intact file fails for a recall window. | |
 | outside 24 | The format version in a ledger's header is damaged. The mover refuses to start. | |
-| K21 | All control state is lost, or cells have moved since the backup, and there is no space for copies. The restore's search stays open. | |
+| K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | |
 | K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md), or at a restore. | |
 | T3-3 | A host is drained in a full cache, and no other site has space. The drain waits, with overfull servers. | |
 | storage 16 | Many repairs share a very slow link. None times out, but all finish late. | |

@@ -118,7 +118,7 @@ def test_result_of_a_job_after_the_backup_stays_complete(testbed, tmp_path):
     testbed.archive_files([ArchiveFile("/data/job/input", 1000)])
     run_admin_command(testbed, "backup", tmp_path / "backup")
     script = "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/count.txt"
-    run_command("run", "--dataset", "/data/job", "--site", "east", "--rate", "1MB/s", "--", "sh", "-c", script)
+    run_command("run", "/data/job", "--site", "east", "--rate", "1MB/s", "--", "sh", "-c", script)
     run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
     assert run_command("cat", "/outputs/demo/*/*/count.txt") == "1\n"
 
@@ -193,7 +193,8 @@ def test_restore_finishes_when_lost_servers_return(testbed, tmp_path):
         wait_for_state(testbed, lambda state: {state.servers[name].state for name in LATE_SERVERS} == {ServerState.UP})
 
     def remove_small_outputs():
-        paths = list_small_outputs()
+        # A listing would wait for the late servers.
+        paths = load_state(config).outputs.keys() & small_paths
         for path in paths:
             costage.Client().remove_output(path)
         return paths
@@ -206,6 +207,7 @@ def test_restore_finishes_when_lost_servers_return(testbed, tmp_path):
     small_paths = {f"/outputs/demo/small/{5 * index + 1}" for index in range(8)}
     seeds, paths = {f"late/{index}": str(index) for index in range(6)}, ["/data/late/a"]
     testbed.archive_files([ArchiveFile(paths[0], FILE_SIZE)])
+    config = testbed.config
     stop_late_servers()
     run_admin_command(testbed, "backup", tmp_path / "backup")
     start_late_servers()

@@ -512,3 +512,14 @@ def test_listing_neither_repeats_nor_omits_entries_if_the_last_of_a_page_changes
     cluster.save_output("new", f"{DIRECTORY}/{new_name}")
     second = namespace.list_directory(ListDirectory(DIRECTORY, start_after=first.cursor))
     assert [entry.path for entry in first.entries + second.entries].count(f"{DIRECTORY}/a.txt") == 1
+
+
+def test_output_whose_cells_have_moved_since_the_backup_needs_no_copy(cluster):
+    backup = cluster.create_backup()
+    cluster.apply_changes(
+        [replace(each, rows=tuple(row[1:] + row[:1] for row in each.rows)) for each in cluster.state.layouts.values()]
+    )
+    output = cluster.save_output("first")
+    expected = cluster.state.files.list_replicas(output.file_id), dict(cluster.state.layouts)
+    cluster.restore_backup(backup, has_present_state=True)
+    assert (cluster.state.files.list_replicas(0), cluster.state.layouts) == expected and not cluster.state.recoveries

@@ -97,7 +97,7 @@ def get_record_key(record: msgspec.Struct) -> Any:
     return getattr(record, record.__struct_fields__[0])
 
 
-def _get_shape(layout: Layout) -> tuple[str, int, int, int]:
+def get_layout_shape(layout: Layout) -> tuple[str, int, int, int]:
     return layout.site, layout.data_count, layout.parity_count, len(layout.rows)
 
 
@@ -236,7 +236,7 @@ class ClusterState:
         """Become equal to `target` through ordinary changes, so that the observers' indexes stay valid."""
         for layout in list(self.layouts.values()):
             # Another history may have given the id to an unrelated layout, which no ordinary change does.
-            if _get_shape(layout) != _get_shape(target.layouts.get(layout.layout_id, layout)):
+            if get_layout_shape(layout) != get_layout_shape(target.layouts.get(layout.layout_id, layout)):
                 for replica in self.files.iterate_replicas(layout.site):
                     if replica.layout_id == layout.layout_id:
                         self.apply(ReplicaRemoval(replica.file_id, replica.site))

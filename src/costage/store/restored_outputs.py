@@ -8,19 +8,22 @@ from msgspec.structs import replace
 from costage.model.jobs import JobState
 from costage.model.records import MissingNames, PendingOutput, RecallCompletion, ReplicaState
 from costage.model.segments import SegmentKind
-from costage.model.state import ClusterState
+from costage.model.state import ClusterState, get_layout_shape
 
 
 def keep_present_outputs(restored: ClusterState, present: ClusterState) -> MissingNames:
     """The servers of a label or a removal marker may be late, and a marker expires. Return what remains unknown."""
-    # Without its layout, each later replica would have to be copied.
+    is_continuation = present.emptied_at == restored.emptied_at and present.time >= restored.time
+    # Without its layout, each later or moved replica would have to be copied.
     for layout in present.layouts.values():
-        if layout.layout_id not in restored.layouts and restored.servers.keys() >= set(layout.servers):
+        known = restored.layouts.get(layout.layout_id)
+        has_moved_cells = known and is_continuation and get_layout_shape(known) == get_layout_shape(layout)
+        if (known is None or has_moved_cells) and restored.servers.keys() >= set(layout.servers):
             restored.apply(layout)
     for removed in present.removed_contents.values():
         restored.apply(removed)
     _keep_names(restored, present)
-    if not (present.emptied_at == restored.emptied_at and present.time >= restored.time):
+    if not is_continuation:
         return MissingNames.ANY
     _mark_absent_outputs(restored, present)
     _keep_completed_jobs(restored, present)
