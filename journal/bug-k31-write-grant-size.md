@@ -6,8 +6,12 @@
 
 **Cause.** The grant had only a block count.
 
-**Fix.** It has the page count, from which a server derives the count and the length of blocks.
+**Fix.** It has the page count, from which a server derives the count and the length of blocks. A modified client could still
+send those blocks to every server, so each server now has its own grant, with the size of its piece. A commit checks that
+size against all blocks of the piece, including those of earlier writes.
 
-**Test.** `tests/unit/test_block_server.py`: `test_write_grants_limit_the_generation_and_the_size`.
+**Test.** `tests/unit/test_block_server.py`: `test_write_grants_limit_the_generation_and_the_size` and
+`test_write_grant_permits_only_the_piece_of_its_server`.
 
-**Cost.** A grant names no server, so a modified client can still send those blocks to every server.
+**Cost.** The grant's MAC has 64 bits instead of 96, which only online guesses can attack. Clients, agents and block servers are
+upgraded together.

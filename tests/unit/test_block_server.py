@@ -7,7 +7,7 @@ import pytest
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, IntegrityError, ProtocolError, UnavailableError
 from costage.model.striping.domains import build_layout
-from costage.model.striping.geometry import BLOCK_SIZE, BLOCK_SIZES, PAGE_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE, BLOCK_SIZES, PAGE_SIZE, Layout
 from costage.model.striping.tags import TAG_SIZE, count_pages, verify_block
 from costage.protocol.block import (
     MAX_EXTENT_COUNT,
@@ -17,6 +17,7 @@ from costage.protocol.block import (
     PieceKey,
 )
 from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer
+from costage.protocol.capabilities import select_write_grant
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.write.writer import ReplicaWriter
 from tests.block_servers import BlockServers, create_block, flip_byte, read_block, read_pages, write_piece
@@ -133,12 +134,13 @@ async def test_grants_scope_a_user_to_one_file_and_mode(cluster):
 async def test_write_grants_limit_the_generation_and_the_size(cluster):
     connection = cluster.create_pool(cluster.issue_capability("alice")).get_connection(cluster.servers["a"])
     key = KEY._replace(generation=3)
-    grants = cluster.authority.issue_write_grants("alice", key.content_id, BLOCK_SIZES[0] + 1, [2, 3])
+    layouts = dict.fromkeys([2, 3], Layout(1, "east", 1, 0, (("a",),)))
+    grants = cluster.authority.issue_write_grants("alice", key.content_id, 2 * BLOCK_SIZES[0], layouts)
     small_blocks = [create_block(key, number, BLOCK_SIZES[0]) for number in range(3)]
     for wrong_key, blocks, wrong_grants in [
         (KEY, small_blocks[:1], grants),
         (PieceKey(1, 3), [], grants),
-        (key, [], cluster.authority.issue_write_grants("bob", key.content_id, BLOCK_SIZE, [3])),
+        (key, [], cluster.authority.issue_write_grants("bob", key.content_id, BLOCK_SIZE, layouts)),
         (key, small_blocks[2:3], grants),
         (key, small_blocks[:1] * 3, grants),
         (key, [create_block(key, 0, BLOCK_SIZES[0] + 1)], grants),
@@ -149,6 +151,20 @@ async def test_write_grants_limit_the_generation_and_the_size(cluster):
     await write_piece(connection, key, small_blocks[:2], grants)
     with pytest.raises(AccessDeniedError):
         await read_block(connection, key, 0, grant=grants[-16:])
+
+
+async def test_write_grant_permits_only_the_piece_of_its_server(cluster, monkeypatch):
+    connection = cluster.create_pool(cluster.issue_capability("alice")).get_connection(cluster.servers["a"])
+    key, layout = KEY._replace(generation=3), Layout(1, "east", 2, 1, (("a", "b", "c"),))
+    grants = cluster.authority.issue_write_grants("alice", key.content_id, 2 * BLOCK_SIZES[0], {3: layout})
+    blocks = [create_block(key, number, BLOCK_SIZES[0]) for number in range(2)]
+    for surplus_blocks in (blocks, blocks[1:]):
+        with pytest.raises(AccessDeniedError, match="granted 64 pages"):
+            await write_piece(connection, key, surplus_blocks, grants)
+        await write_piece(connection, key, blocks[:1], grants)
+    monkeypatch.setattr("costage.transfer.connection.select_write_grant", lambda *_: select_write_grant(grants, 3, "b"))
+    with pytest.raises(AccessDeniedError, match="no write grant"):
+        await write_piece(connection, key, blocks[:1], grants)
 
 
 async def test_expired_capability_is_renewed_on_the_same_connection(cluster):

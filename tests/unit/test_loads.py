@@ -9,7 +9,7 @@ import pytest
 
 from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
 from costage.model.errors import AccessDeniedError, IntegrityError
-from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_parity_number
+from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, Layout, get_parity_number
 from costage.model.striping.tags import TAG_SIZE
 from costage.protocol.block import (
     SLOW_RATE_FRACTION,
@@ -147,7 +147,7 @@ async def test_short_write_of_a_run_fails_the_commit(cluster, monkeypatch, block
 async def test_write_grant_covers_both_parity_blocks_of_its_stripes(cluster):
     connection = cluster.create_pool(cluster.issue_capability("alice")).get_connection(cluster.servers["a"])
     key = KEY._replace(generation=2)
-    grants = cluster.authority.issue_write_grants("alice", key.content_id, 100, [2])
+    grants = cluster.authority.issue_write_grants("alice", key.content_id, 100, {2: Layout(1, "east", 1, 0, (("a",),))})
     await write_piece(connection, key, [create_block(key, get_parity_number(0, 1), 100)], grants)
     for number in (get_parity_number(1, 0), get_parity_number(1, 1), get_parity_number(0, 2)):
         with pytest.raises(AccessDeniedError):

@@ -88,8 +88,8 @@ class UploadIssuer:
         spec = request.reservation.spec
         identity.require_write(normalize_path(spec.path))
         reservation = await forward(replace(request.reservation, condition=request.condition))
-        generations = [replica.generation for replica in reservation.replicas]
-        grants = self._authority.issue_write_grants(identity.user, reservation.content_id, spec.size, generations)
+        layouts = {each.generation: reservation.cluster_map.layouts[each.layout_id] for each in reservation.replicas}
+        grants = self._authority.issue_write_grants(identity.user, reservation.content_id, spec.size, layouts)
         claims = Claims(identity.user, time.time() + CAPABILITY_LIFETIME, RequestClass.RESERVED_WRITE, identity.job_id)
         location = FileLocation(reservation.content_id, spec.size, grants, reservation.replicas)
         manifest = _encode_manifest(identity, spec, request.checksum, request.is_complete)

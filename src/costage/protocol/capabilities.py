@@ -8,15 +8,16 @@ import enum
 import hmac
 import math
 import struct
-from collections.abc import Iterable
+from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from xxhash import xxh3_64_intdigest
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, UsageError
 from costage.model.records import Capability
-from costage.model.striping.geometry import PAGE_SIZE, count_blocks, get_block_size
+from costage.model.striping.geometry import PAGE_SIZE, Layout, count_blocks, get_block_size
 from costage.model.striping.tags import count_pages
 from costage.protocol.block import CONNECTION_REQUEST_ID, Operation, PieceKey, encode_request_header
 from costage.protocol.tls import CAPABILITY_KEY_FILE
@@ -25,10 +26,10 @@ KEY_SIZE = 32
 GRANT_SIZE = 16
 PROOF_SIZE = 32
 
-_WRITE_GRANT = struct.Struct("<I12s")
-"""The file's page count, and a MAC that also covers the user and the piece."""
-_WRITE_GRANT_ENTRY = struct.Struct(f"<Q{GRANT_SIZE}s")
-"""A generation and its write grant."""
+_WRITE_GRANT = struct.Struct("<II8s")
+"""The page counts of the file and of the piece, and a MAC that also covers the user, the piece and the server."""
+_WRITE_GRANT_ENTRY = struct.Struct(f"<QQ{GRANT_SIZE}s")
+"""A generation, the hash of a server's name, and their write grant."""
 
 
 class RequestClass(enum.IntEnum):
@@ -65,10 +66,10 @@ def encode_authentication(capability: Capability, server_name: str, challenge: b
     return encode_request_header(Operation.AUTHENTICATE, len(body), CONNECTION_REQUEST_ID) + body
 
 
-def select_write_grant(grants: bytes, generation: int) -> bytes:
-    """Return the grant for `generation` from the result of `issue_write_grants`, or no bytes."""
-    grants_by_generation: dict[int, bytes] = dict(_WRITE_GRANT_ENTRY.iter_unpack(grants))
-    return grants_by_generation.get(generation, b"")
+def select_write_grant(grants: bytes, generation: int, server_name: str) -> bytes:
+    """Return the grant for `generation` on `server_name` from the result of `issue_write_grants`, or no bytes."""
+    key = generation, xxh3_64_intdigest(server_name.encode())
+    return next((entry[2] for entry in _WRITE_GRANT_ENTRY.iter_unpack(grants) if entry[:2] == key), b"")
 
 
 class CapabilityAuthority:
@@ -95,14 +96,16 @@ class CapabilityAuthority:
         message = b"grant 1 %d %s" % (content_id, user.encode())
         return hmac.digest(self._key, message, "sha256")[:GRANT_SIZE]
 
-    def issue_write_grants(self, user: str, content_id: int, size: int, generations: Iterable[int]) -> bytes:
-        """Permit only the blocks of a file of `size` bytes, and only in `generations`, which the agents collect."""
-        return b"".join(
-            _WRITE_GRANT_ENTRY.pack(
-                generation, self._compute_write_grant(user, PieceKey(content_id, generation), count_pages(size))
-            )
-            for generation in generations
-        )
+    def issue_write_grants(self, user: str, content_id: int, size: int, layouts: Mapping[int, Layout]) -> bytes:
+        """Permit only the pieces that a file of `size` bytes has in `layouts`, whose keys are generations."""
+        entries = []
+        for generation, layout in layouts.items():
+            for name, numbers in layout.map_pieces(content_id, size).items():
+                page_count = sum(count_pages(layout.get_block_length(size, number)) for number in numbers)
+                key = PieceKey(content_id, generation)
+                grant = self._compute_write_grant(user, name, key, count_pages(size), page_count)
+                entries.append(_WRITE_GRANT_ENTRY.pack(generation, xxh3_64_intdigest(name.encode()), grant))
+        return b"".join(entries)
 
     def check_proof(self, encoded_claims: bytes, proof: bytes, server_name: str, challenge: bytes) -> Claims:
         """Return the authenticated claims. The caller checks their expiry, at each request."""
@@ -118,13 +121,19 @@ class CapabilityAuthority:
         raise AccessDeniedError(f"user {claims.user!r} has no read grant for content {content_id:016x}")
 
     def check_write_grant(
-        self, claims: Claims, key: PieceKey, grant: bytes, block_count: int, block_length: int
-    ) -> None:
-        """Check that `grant` permits writes to `key`, for a file of at least `block_count` blocks of `block_length`."""
+        self, claims: Claims, server_name: str, key: PieceKey, grant: bytes, block_count: int, block_length: int
+    ) -> float:
+        """Check that `grant` permits writes to `key`, for a file of at least `block_count` blocks of `block_length`.
+
+        Return the most pages that the piece may have on `server_name`.
+        """
         if claims.is_service:
-            return
-        page_count, _ = _WRITE_GRANT.unpack(grant)
-        grants = (authority._compute_write_grant(claims.user, key, page_count) for authority in self._trusted)
+            return math.inf
+        page_count, piece_page_count, _ = _WRITE_GRANT.unpack(grant)
+        grants = (
+            authority._compute_write_grant(claims.user, server_name, key, page_count, piece_page_count)
+            for authority in self._trusted
+        )
         if not any(hmac.compare_digest(grant, expected) for expected in grants):
             raise AccessDeniedError(f"user {claims.user!r} has no write grant for piece {key}")
         size = page_count * PAGE_SIZE
@@ -133,10 +142,11 @@ class CapabilityAuthority:
             raise AccessDeniedError(
                 f"the write to piece {key} exceeds the granted {granted_count} blocks of {granted_length} bytes"
             )
+        return int(piece_page_count)
 
-    def _compute_write_grant(self, user: str, key: PieceKey, page_count: int) -> bytes:
-        message = b"write grant 2 %d %d %d %s" % (*key, page_count, user.encode())
-        return _WRITE_GRANT.pack(page_count, hmac.digest(self._key, message, "sha256"))
+    def _compute_write_grant(self, user: str, server_name: str, key: PieceKey, *page_counts: int) -> bytes:
+        message = b"write grant 3 " + msgspec.msgpack.encode([*key, *page_counts, server_name, user])
+        return _WRITE_GRANT.pack(*page_counts, hmac.digest(self._key, message, "sha256"))
 
     def _compute_secret(self, encoded_claims: bytes) -> bytes:
         return hmac.digest(self._key, b"capability 1 " + encoded_claims, "sha256")

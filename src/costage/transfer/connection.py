@@ -217,7 +217,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         )
 
     def start_write(self, key: PieceKey, grants: bytes = b"") -> "PieceWrite":
-        return PieceWrite(self, key, select_write_grant(grants, key.generation), next(self._ids))
+        return PieceWrite(self, key, select_write_grant(grants, key.generation, self.server.name), next(self._ids))
 
     def send_request(
         self,

@@ -5,6 +5,7 @@ import errno
 import heapq
 import itertools
 import logging
+import math
 import os
 import re
 import secrets
@@ -21,9 +22,9 @@ import msgspec
 from costage.blockserver.disk.inventory import Inventory
 from costage.blockserver.disk.piece import FORMAT_VERSION, MAX_BLOCK_COUNT, PieceFile
 from costage.model.durable import create_directory, sync_directory, write_file
-from costage.model.errors import CostageError, IntegrityError, ProtocolError, UsageError
+from costage.model.errors import AccessDeniedError, CostageError, IntegrityError, ProtocolError, UsageError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_stored_size
-from costage.model.striping.tags import TaggedBlock, verify_block
+from costage.model.striping.tags import TaggedBlock, count_pages, verify_block
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
 from costage.protocol.block_admin import TOMBSTONE_LIFETIME, PieceInfo
 
@@ -54,6 +55,8 @@ class PendingWrite:
         """The file under `incoming/`, while it exists."""
         self.file: PieceFile | None = None
         self.block_count = 0
+        self.max_page_count: float = math.inf
+        """What the writer's grant permits the whole piece to have."""
         self.reserved_bytes = 0
         self.error: CostageError | None = None
         self.run_error: Exception | None = None
@@ -65,6 +68,11 @@ class PendingWrite:
 def parse_piece_name(name: str) -> PieceKey | None:
     match = re.fullmatch(r"([0-9a-f]{16})-(0|[1-9][0-9]{0,19})", name)
     return PieceKey(int(match[1], 16), int(match[2])) if match else None
+
+
+def _check_page_count(write: PendingWrite, blocks: dict[int, tuple[int, int]]) -> None:
+    if sum(count_pages(length) for _, length in blocks.values()) > write.max_page_count:
+        raise AccessDeniedError(f"piece {write.key} would exceed the granted {write.max_page_count} pages")
 
 
 def _convert_error(error: OSError, action: str) -> DiskError:
@@ -167,8 +175,10 @@ class PieceStore:
             try:
                 piece = self._load_piece(write.key)
             except BlockMissingError:
+                _check_page_count(write, incoming.blocks)
                 piece = self._publish_piece(write, incoming, record)
             else:
+                _check_page_count(write, incoming.blocks | piece.blocks)
                 if record and not piece.read_record() and piece.has_space_for(record):
                     piece.write_header(record)
                 self._merge_blocks(incoming, piece)

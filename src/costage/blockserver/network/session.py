@@ -306,8 +306,8 @@ class ConnectionHandler:
             number, block_length = request.block_number, request.body_length - WRITE_PREFIX.size - TAGS_SIZE
             stripe_index = get_parity_number(0, min(get_parity_index(min(number, -1)), MAX_PARITY_COUNT - 1)) - number
             implied_block_count = 1 + max(number, stripe_index, write.block_count)
-        self._server.authority.check_write_grant(
-            self._outbox.claims, write.key, request.grant, implied_block_count, block_length
+        write.max_page_count = self._server.authority.check_write_grant(
+            self._outbox.claims, self._server.name, write.key, request.grant, implied_block_count, block_length
         )
         if write_id not in self._writes and len(self._writes) >= MAX_OPEN_WRITES:
             raise ServerBusyError(f"the connection already has {MAX_OPEN_WRITES} open writes")
