@@ -1,7 +1,6 @@
 """Open bugs after restores, outages and the loss of state. Each test has its own testbed."""
 
 import json
-from pathlib import Path
 
 import pytest
 

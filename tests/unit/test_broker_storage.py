@@ -506,3 +506,33 @@ def test_layouts_from_two_host_outages_are_replaced_by_one_that_survives_a_host(
     cluster.restart_broker()
     (layout,) = cluster.core.context.servers.list_active_layouts("east")
     assert assess_protection(layout, hosts).survives_host
+
+
+@pytest.mark.parametrize(("size", "output_fraction"), [(5 * 10**7, 0.5), (1, 0.0002)])
+def test_users_who_fill_their_default_quotas_leave_space_for_another(cluster, size, output_fraction):
+    servers = tuple(server for server in cluster.config.servers if server.site != "west")
+    cluster.config, cluster.state = (
+        replace(cluster.config, servers=servers, output_fraction=output_fraction),
+        ClusterState(),
+    )
+    cluster.restart_broker()
+    cluster.advance_time(4)
+
+    def save_output(user, name):
+        spec = UploadSpec(name, f"/outputs/{user}/{name}", size, False, "east")
+        replicas = cluster.call(ReserveUpload(spec), Identity(user)).replicas
+        cluster.call(CommitUpload(spec, CHECKSUM, True, replicas), Identity(user))
+
+    for user in ("ada", "bob"):
+        with pytest.raises(QuotaExceededError, match="output quota"):
+            for index in range(1000):
+                save_output(user, str(index))
+    save_output("eve", "result")
+
+
+def test_drained_and_stopped_servers_add_no_output_space(cluster):
+    cluster.call(SetDraining(("east-3",), True), SERVICE)
+    cluster.stopped.add("east-3")
+    cluster.advance_time(LOST_TIMEOUT + 5)
+    space = cluster.core.context.space
+    assert space.get_data_capacity("east", with_lost_servers=True) == space.get_data_capacity("east")

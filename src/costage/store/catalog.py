@@ -274,6 +274,9 @@ class Catalog:
     def get_output_sizes(self) -> dict[str, int]:
         return dict(self._run_query("SELECT owner, size FROM output_sizes"))
 
+    def get_output_counts(self) -> dict[str, int]:
+        return dict(self._run_query("SELECT owner, row_count FROM output_sizes"))
+
     def count_outputs(self) -> int:
         return int(self._run_query("SELECT total(row_count) FROM output_sizes")[0][0])
 

@@ -111,6 +111,8 @@ class Namespace:
         self._removed_ranges: list[range] = []
         """The file ids of which segments that are not yet loaded remove some."""
         self._output_sizes: Counter[str] | None = None
+        self._output_counts: Counter[str] = Counter()
+        """Valid only together with `_output_sizes`."""
         self._job_outputs = JobOutputs(state, self.find_job, self.iterate_outputs)
         self.pending_names = PendingNames(state, self.get_output, self.get_files, self.is_directory)
         state.observers.append(self._observe_change)
@@ -144,6 +146,7 @@ class Namespace:
         if self._output_sizes is not None:
             for output in outputs:
                 self._output_sizes[output.owner] += sign * output.size
+                self._output_counts[output.owner] += sign
 
     def _is_in_state(self, path: str) -> bool:
         return path in self._state.outputs or path in self._state.output_tombstones
@@ -178,9 +181,14 @@ class Namespace:
         if self._output_sizes is None:
             replaced_outputs = self.catalog.find_outputs(self._state_paths)
             self._output_sizes = Counter(self.catalog.get_output_sizes())
+            self._output_counts = Counter(self.catalog.get_output_counts())
             self._count_sizes(replaced_outputs, -1)
             self._count_sizes(self._state.outputs.values(), 1)
         return self._output_sizes[owner]
+
+    def count_outputs(self, owner: str) -> int:
+        self.get_output_size(owner)
+        return self._output_counts[owner]
 
     def get_output(self, path: str) -> Output | None:
         if self._is_in_state(path):

@@ -7,7 +7,7 @@ import msgspec
 
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.datasets import JobFiles, summarize_dataset
-from costage.broker.storage.quotas import get_free_output_size, get_output_quota
+from costage.broker.storage.quotas import get_free_output_size, get_output_quota, get_present_quota
 from costage.model.config import ClusterConfig
 from costage.model.errors import JobRefusedError, UsageError
 from costage.model.identity import Identity
@@ -161,9 +161,13 @@ def check_free_output_size(context: BrokerContext, job: Job) -> None:
     reserved_size = context.output_reservations.get_reserved_size(job.user, job.job_id)
     subject = f"the output quota of {job.user}"
     subject += f", of which other jobs reserve {format_size(reserved_size)}" if reserved_size else ""
-    free_sizes = {subject: max(quota - context.namespace.get_output_size(job.user) - reserved_size, 0)}
+    used_size = context.namespace.get_output_size(job.user) + reserved_size
+    free_sizes = {subject: max(quota - used_size, 0)}
     if any(context.space.output_sizes.values()):
         free_sizes["the space for outputs at two sites"] = get_free_output_size(context)
+        free_sizes[f"the default output quota of {job.user}"] = max(
+            (get_present_quota(context, job.user) or 0) - used_size, 0
+        )
     for subject, free_size in free_sizes.items():
         if size > free_size:
             raise JobRefusedError(

@@ -78,9 +78,9 @@ def _sum_output_footprints(layout: Layout, sizes: Integers) -> int:
     return int(np.where(footprints > (1 + OUTPUT_RESERVE) * sizes, footprints, sizes).sum())
 
 
-def _get_hardware(server: Change | None) -> tuple[int, str, bool] | None:
+def _get_hardware(server: Change | None) -> tuple[int, str, bool, bool] | None:
     return (
-        (server.capacity, server.failure_domain, server.state is ServerState.LOST)
+        (server.capacity, server.failure_domain, server.state is ServerState.LOST, server.is_draining)
         if isinstance(server, Server)
         else None
     )
@@ -199,7 +199,7 @@ class SpaceLedger:
                 for server in self._state.servers.values()
                 if server.site == site
                 and server.capacity
-                and (with_lost_servers or server.state is not ServerState.LOST)
+                and ((with_lost_servers and not server.is_draining) or server.state is not ServerState.LOST)
             ]
             hosts = {server.name: server.failure_domain for server in servers}
             groups = divide_servers({server.name: server.capacity for server in servers}, hosts)

@@ -10,7 +10,7 @@ from costage.broker.context import BrokerContext, Handlers
 from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
 from costage.broker.storage.outputs import OutputNames, get_fallback_path, survives_replacement
-from costage.broker.storage.quotas import get_output_quota
+from costage.broker.storage.quotas import get_output_quota, get_present_quota
 from costage.broker.storage.shared_files import derive_task_runs, record_shared_file, require_counted_base
 from costage.model.attempts import is_attempt_running
 from costage.model.checksums import parse_checksum
@@ -153,7 +153,11 @@ class UploadManager:
         return replaced
 
     def _check_quota(self, upload: Upload, replaced: Output | None) -> None:
-        quota = get_output_quota(self._context, upload.owner)
+        if upload.content_id in self._open_uploads:
+            quota = get_output_quota(self._context, upload.owner)
+        else:
+            open_size = sum(other.size for other in self._open_uploads.values() if other.owner == upload.owner)
+            quota = get_present_quota(self._context, upload.owner, open_size + self._staged_sizes[upload.owner])
         job = self._context.state.jobs.get(upload.job_id or 0)
         # A reservation holds even if the quota has shrunk since.
         if quota is None or (job and 0 < upload.size <= self._context.output_reservations.get_unused_size(job)):
