@@ -10,3 +10,7 @@
 mover continues as with an empty disk.
 
 **Test.** `test_zeroed_page_or_flipped_bit_gives_the_saved_state_or_none`.
+
+A note said that a damaged format version still stopped the mover. A test showed the opposite: `UsageError` is a `ValueError`,
+so even a newer format was discarded as corrupt. The version is now also a row, and a ledger is refused exactly if both
+agree on another version (`test_ledger_of_another_format_is_refused`).

@@ -29,7 +29,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K48 | A completed job is newer than the restored backup, and all control state was lost, or its record had moved into a segment. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A recall always fails with an unknown message before 16 KiB of data, or with any unknown REST error. The file is deferred until an operator acts. Several missing files of a remote archive are deferred until another is delivered. | |
 | outside 9, 11 | Only one file is requested while a remote archive calls every file missing, or a door answers with a page that is not HTML. The intact file fails for a recall window. | |
-| outside 24 | The format version in a ledger's header is damaged. The mover refuses to start. | |
 | K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | |
 | K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md), or at a restore. | |
 | T3-3 | A host is drained in a full cache, and no other site has space. The drain waits, with overfull servers. | |
@@ -48,9 +47,9 @@ None has a test yet.
 | K41 | Two users fill their default quotas, or one saves many tiny outputs. Others cannot save. |
 | K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, fills and repairs may hold 7/8 of a server's buffers, and a forwarded connection has no reservation. See also [speed](#speed). |
 | outside 4 | A file comes online between a poll and its cancellation. It is released, and a later request reads it again. |
-| copies_lost | A restarted mover logs the first reads of its orders as `copies_lost`. One real second recall with that cause, in a random history, was not reproduced. |
 | K39 | Submission accepts `--memory 9TB` at a site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
 | K44 | A removed server's record stays. |
+| copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`: its disk may be old. |
 
 ## Checks
 

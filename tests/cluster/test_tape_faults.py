@@ -76,6 +76,14 @@ def test_mover_with_an_empty_disk_logs_its_second_reads(testbed, dataset):
     assert dataset.assert_causes_are_logged("copies_lost") != []
 
 
+def test_restarted_mover_logs_no_first_read_as_a_lost_copy(testbed, dataset):
+    mover = get_mover(dataset.start_load())
+    testbed.faults.kill_process(mover)
+    testbed.faults.restart_process(mover)
+    dataset.finish_load()
+    assert [path for path in dataset.paths if f"{path} again, with cause copies_lost" in read_mover_logs(testbed)] == []
+
+
 def test_corrupt_spool_file_is_never_served(testbed, dataset):
     servers = [server.name for server in testbed.list_processes("blockserver")]
     read = dataset.start_load()

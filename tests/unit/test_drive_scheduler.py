@@ -374,3 +374,37 @@ def test_partial_files_give_up_their_spool_space_only_if_they_are_stuck(progress
             )
     assert ("B0" in shell.list_read_paths()) == (not progress)
     assert len(shell.list_commands(messages.DeleteSpoolFile)) == (not progress)
+
+
+def test_spool_file_outlasts_a_replica_that_lacks_a_piece(shell):
+    shell.exchange_report([order := create_order("A0")])
+    shell.run_drive()
+    shell.send_event(messages.SendSucceeded(order.file, may_lack_pieces=True))
+    shell.exchange_report([])
+    assert shell.exchange_report([]).spooled_file_ids == ()
+    shell.exchange_report([replace(order, destination=WEST, cause=RecallCause.COPIES_LOST)])
+    shell.run_drive()
+    shell.send_event(messages.SendSucceeded(order.file, may_lack_pieces=True))
+    shell.exchange_report([])
+    assert (shell.list_read_paths(), shell.list_commands(messages.DeleteSpoolFile)) == (["A0"], [])
+    shell.send_event(messages.PiecesWritten(order.file))
+    shell.exchange_report([])
+    assert [command.entry.is_delivered for command in shell.list_commands(messages.DeleteSpoolFile)] == [True]
+
+
+def test_retained_spool_file_gives_its_space_to_the_next_order(shell):
+    for order in (create_order(name, size=1000) for name in ("A0", "A1")):
+        shell.exchange_report([order])
+        shell.run_drive()
+        shell.send_event(messages.SendSucceeded(order.file, may_lack_pieces=True))
+    assert shell.list_read_paths() == ["A0", "A1"]
+
+
+def test_spool_file_outlasts_a_result_that_the_broker_did_not_accept(shell):
+    shell.exchange_report([order := create_order("A0")])
+    shell.run_drive()
+    shell.send_event(messages.SendSucceeded(order.file))
+    reply = MoverOrders(1, [], ClusterMap({}, {}), unsealed_file_ids=frozenset([order.file.file_id]))
+    shell.execute_commands(shell.scheduler.handle_orders(shell.now, shell.scheduler.build_report(shell.now), reply))
+    shell.exchange_report([replace(order, destination=WEST)])
+    assert [command.destination for command in shell.list_commands(messages.SendFile)] == [EAST, WEST]

@@ -146,7 +146,7 @@ class DriveRunner:
         if command.cause is not None:
             fields = {"path": file.path, "cause": command.cause}
             _logger.warning("recalling %s again, with cause %s", file.path, command.cause, extra=fields)
-        self._ledger.save_entry(command.entry)
+        self._ledger.save_read(command.entry)
         try:
             if command.needs_mount:
                 self._drive.mount_cartridge(file.cartridge or "")

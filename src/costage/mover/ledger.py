@@ -12,9 +12,11 @@ import msgspec
 
 from costage.model.errors import UsageError
 from costage.mover.messages import LedgerEntry
+from costage.store.disk_marker import read_marker, remove_marker, write_marker
 
 FORMAT_VERSION = 1
-"""Covers the spool's files too."""
+"""Covers the spool's files too. It is stored twice, so that a damaged header does not pass for another format."""
+_NO_READ_MARKER = "none"
 
 _SCHEMA = f"""
 PRAGMA locking_mode = EXCLUSIVE;
@@ -23,6 +25,7 @@ PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS reads (content_id INTEGER PRIMARY KEY, read_at REAL, entry BLOB);
 CREATE INDEX IF NOT EXISTS reads_by_time ON reads (read_at);
 CREATE TABLE IF NOT EXISTS settings (name TEXT PRIMARY KEY, value INTEGER);
+INSERT OR IGNORE INTO settings VALUES ('format_version', {FORMAT_VERSION});
 PRAGMA user_version = {FORMAT_VERSION};
 """
 _ACCESS_ERROR_CODES = (
@@ -71,6 +74,8 @@ class Ledger:
         self._database = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
         (version,) = self._database.execute("PRAGMA user_version").fetchone()
         if version not in (0, FORMAT_VERSION):
+            if (version,) not in self._database.execute("SELECT value FROM settings WHERE name = 'format_version'"):
+                raise ValueError(f"its settings contradict the format version {version} of its header")
             raise UsageError(f"{self._path} has format version {version}: expected {FORMAT_VERSION}")
         self._database.executescript(_SCHEMA)
 
@@ -82,12 +87,13 @@ class Ledger:
             self.list_entries()
             self.get_epoch()
         except (sqlite3.DatabaseError, msgspec.DecodeError, ValueError, TypeError) as error:
-            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _ACCESS_ERROR_CODES:
+            if isinstance(error, UsageError) or getattr(error, "sqlite_errorcode", 0) & 0xFF in _ACCESS_ERROR_CODES:
                 raise
             self._replace_database(error)
 
     def _replace_database(self, error: Exception) -> None:
         _logger.error("%s is corrupt, and is replaced by an empty ledger: %s", self._path, error)
+        remove_marker(self._path.parent)
         self._database.close()
         Path(self._log_path).unlink(missing_ok=True)
         self._path.replace(f"{self._path}.corrupt")
@@ -116,6 +122,29 @@ class Ledger:
         self._execute_statement(
             "REPLACE INTO reads VALUES (?, ?, ?)", entry.file.content_id, entry.read_at, encoded_entry
         )
+
+    def has_latest_read(self, entries: Collection[LedgerEntry]) -> bool:
+        """Return whether the marker shows that the disk of `entries` is neither empty nor old."""
+        content_id, _, read_at = (read_marker(self._path.parent) or "").partition(" ")
+        return content_id == _NO_READ_MARKER or any(
+            str(entry.file.content_id) == content_id and entry.read_at >= float(read_at) for entry in entries
+        )
+
+    def start_marker(self) -> None:
+        """Call this once the broker has accounted for the reads that this ledger may lack."""
+        self._write_marker(_NO_READ_MARKER)
+
+    def save_read(self, entry: LedgerEntry) -> None:
+        """Save the entry of a read that is about to start."""
+        if read_marker(self._path.parent):
+            self._write_marker(f"{entry.file.content_id} {entry.read_at!r}")
+        self.save_entry(entry)
+
+    def _write_marker(self, value: str) -> None:
+        try:
+            write_marker(self._path.parent, value)
+        except OSError:
+            remove_marker(self._path.parent)
 
     def delete_entries(self, read_before: float, retained_ids: Collection[int]) -> None:
         statement = "DELETE FROM reads WHERE read_at < ? AND content_id NOT IN (SELECT value FROM json_each(?))"

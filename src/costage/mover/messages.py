@@ -114,6 +114,12 @@ class ReadFailed(msgspec.Struct, frozen=True):
 
 class SendSucceeded(msgspec.Struct, frozen=True):
     file: FileInfo
+    may_lack_pieces: bool = False
+    """Parity may have stood in for a server. Then `PiecesWritten` follows, if every server gets its piece."""
+
+
+class PiecesWritten(msgspec.Struct, frozen=True):
+    file: FileInfo
 
 
 class SendFailed(msgspec.Struct, frozen=True):
@@ -123,4 +129,4 @@ class SendFailed(msgspec.Struct, frozen=True):
 
 ReadEvent = ReadSucceeded | ReadFailed | ReadDeferred
 DriveEvent = CartridgeMounted | CartridgeBusy | DriveReady | DriveFailed | FilesPrefetched | ReadEvent
-Event = DriveEvent | DriveStalled | SendSucceeded | SendFailed
+Event = DriveEvent | DriveStalled | SendSucceeded | PiecesWritten | SendFailed

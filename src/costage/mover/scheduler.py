@@ -1,7 +1,7 @@
 """The sans-I/O drive scheduler: orders, events and the time go in; commands and reports come out.
 
 A file is read into the spool, verified, and sent until a replica is sealed. Its spool file is deleted only after the
-broker has confirmed that, so no failure of a destination or of the broker causes a second tape read.
+broker has confirmed that and every server has its piece, so no failure of either causes a second tape read.
 """
 
 import math
@@ -27,6 +27,8 @@ MOUNT_RETRY_INTERVAL = 0.2
 SEND_RETRY_INTERVAL = 0.5
 MAX_SENDS_PER_SITE = 64
 """Most of them only wait for their fsync."""
+MAX_RETAINED_FILE_COUNT = 1000
+"""Of delivered files whose replicas lack a piece. Each event scans the spool."""
 _MIN_SUSPECT_COUNT = 2
 """A file is suspect after this many drive failures during its reads, or after one stall."""
 _SUSPECT_DELAY_FACTOR = 10
@@ -45,6 +47,7 @@ class _SpoolFile:
     deferred_size: int = 0
     is_stuck: bool = False
     """The latest read stalled, or added no byte."""
+    may_lack_pieces: bool = False
 
 
 class DriveScheduler:
@@ -135,7 +138,9 @@ class DriveScheduler:
             mover=self._mover.name,
             mounted_cartridge=self._cartridge,
             drive_error=self._drive_error,
-            spooled_file_ids=tuple(self._ledger[content_id].file.file_id for content_id in self._spool),
+            spooled_file_ids=tuple(
+                self._ledger[content_id].file.file_id for content_id in self._spool if not self._is_retained(content_id)
+            ),
             returned_file_ids=tuple(order.file.file_id for order in self._returned.values()),
             results=tuple(self._results.values()),
             sent_at=self._sent_at,
@@ -171,8 +176,9 @@ class DriveScheduler:
         for content_id, result in list(self._results.items()):
             if result in confirmed_results:
                 del self._results[content_id]
-                if not result.error and content_id not in self._orders:
-                    commands.append(self._delete_spool_file(replace(self._ledger[content_id], is_delivered=True)))
+                if not (result.error or content_id in self._orders or result.file_id in reply.unsealed_file_ids):
+                    self._ledger[content_id] = replace(self._ledger[content_id], is_delivered=True)
+        commands += self._delete_delivered_files()
         for content_id, spool_file in list(self._spool.items()):
             order, entry = self._orders.get(content_id), self._ledger[content_id]
             if spool_file.sending and (order is None or order.destination != spool_file.sending.destination):
@@ -183,6 +189,17 @@ class DriveScheduler:
             if not is_needed and now >= entry.read_at + self._config.recall_window:
                 commands.append(self._delete_spool_file(entry))
         return commands + self.handle_tick(now)
+
+    def _is_retained(self, content_id: int) -> bool:
+        return (
+            self._ledger[content_id].is_delivered and content_id not in self._orders and content_id not in self._results
+        )
+
+    def _delete_delivered_files(self) -> list[Command]:
+        """A replica that lacks a piece may not survive one more failure, so its spool file stays while space allows."""
+        delivered_ids = [key for key, file in self._spool.items() if self._is_retained(key) and not file.sending]
+        kept_ids = set([key for key in delivered_ids if self._spool[key].may_lack_pieces][-MAX_RETAINED_FILE_COUNT:])
+        return [self._delete_spool_file(self._ledger[key]) for key in delivered_ids if key not in kept_ids]
 
     def _return_withdrawn_orders(self, content_ids: Iterable[int]) -> None:
         for content_id in content_ids:
@@ -210,6 +227,10 @@ class DriveScheduler:
         return any(self._read_retry_times.get(order.file.content_id, now) <= now for order in orders)
 
     def handle_event(self, now: float, event: messages.Event) -> list[Command]:
+        if isinstance(event, messages.PiecesWritten):
+            if event.file.content_id in self._spool:
+                self._spool[event.file.content_id].may_lack_pieces = False
+            return []
         commands: list[Command] = []
         if isinstance(event, messages.DriveEvent):
             command, self._drive_command, self._is_drive_stalled = self._drive_command, None, False
@@ -265,11 +286,11 @@ class DriveScheduler:
                 commands.append(self._delete_spool_file(replace(entry, failed_read_count=entry.failed_read_count + 1)))
                 if (order := self._orders.get(file.content_id)) and self._count_failures(order) >= MAX_READ_COUNT:
                     self._fail_order(order, f"{MAX_READ_COUNT} tape reads failed: {message}")
-            case messages.SendSucceeded(file):
+            case messages.SendSucceeded(file, may_lack_pieces):
                 spool_file = self._spool[file.content_id]
                 assert spool_file.sending is not None
                 self._results[file.content_id] = RecallResult(file.file_id, spool_file.sending.destination)
-                spool_file.sending = None
+                spool_file.sending, spool_file.may_lack_pieces = None, may_lack_pieces
             case messages.SendFailed(file, is_spool_damaged):
                 is_intact = not is_spool_damaged
                 self._spool[file.content_id] = _SpoolFile(is_intact, is_intact, None, now + SEND_RETRY_INTERVAL)
@@ -425,7 +446,8 @@ class DriveScheduler:
         has_delivery = any(file.is_verified for file in ordered.values())
         stuck_ids = [content_id for content_id, file in ordered.items() if file.is_stuck and not has_delivery]
         stuck_ids.sort(key=lambda content_id: ordered[content_id].deferred_size)
-        return [content_id for content_id in self._spool if content_id not in ordered] + stuck_ids
+        unordered_ids = [content_id for content_id in self._spool if content_id not in ordered]
+        return sorted(unordered_ids, key=lambda content_id: not self._ledger[content_id].is_delivered) + stuck_ids
 
     def _reserve_spool_space(self, order: RecallOrder) -> list[Command] | None:
         """Return the deletions of spool files that make room for the file, or None if none do."""

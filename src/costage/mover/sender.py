@@ -55,7 +55,7 @@ class _EarlySend:
     read: _TapeRead
     destination: ReplicaLocation
     may_commit: asyncio.Event
-    task: asyncio.Task[None]
+    task: asyncio.Task[ReplicaWriter]
 
 
 class Sender:
@@ -104,16 +104,15 @@ class Sender:
             raise
         read.is_verified = True
 
-    async def send_file(self, file: FileInfo, destination: ReplicaLocation) -> None:
+    async def send_file(self, file: FileInfo, destination: ReplicaLocation) -> ReplicaWriter:
         """Return once the verified spool file is a sealed replica at `destination`."""
         send = self._early_sends.get(file.content_id)
         if send and send.read.is_verified and send.destination == destination and not send.task.done():
             del self._early_sends[file.content_id]
             send.may_commit.set()
-            await send.task
-        else:
-            self._cancel_early_send(file.content_id)
-            await self._write_replica(file, destination)
+            return await send.task
+        self._cancel_early_send(file.content_id)
+        return await self._write_replica(file, destination)
 
     async def aclose(self) -> None:
         await cancel_tasks([send.task for send in self._early_sends.values()])
@@ -143,7 +142,7 @@ class Sender:
         destination: ReplicaLocation,
         read: _TapeRead | None = None,
         may_commit: asyncio.Event | None = None,
-    ) -> None:
+    ) -> ReplicaWriter:
         readers = [self._spool.open_file(file)]
 
         async def read_block(number: int) -> TaggedBlock:
@@ -165,3 +164,4 @@ class Sender:
         )
         with self._send_rates.track_send(destination.site, file.size):
             await writer.seal(self._stragglers, on_finished=readers.clear)
+        return writer

@@ -33,6 +33,7 @@ from costage.protocol.tokens import TokenIssuer
 from costage.tape.drive import open_drive
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.write.transport import open_threaded_transport
+from costage.transfer.write.writer import ReplicaWriter
 
 TICK_INTERVAL = 0.1
 BUSY_REPORT_INTERVAL = 0.25
@@ -77,6 +78,11 @@ class Mover:
         mover = replace(mover, spool_capacity=self.spool.capacity)
         self._scheduler = DriveScheduler(
             config, mover, self._ledger.get_epoch(), entries, spool_sizes, drive.queue_depth, drive.retry_delay
+        )
+        self._begun_file_ids = (
+            tuple(entry.file.file_id for entry in entries if not entry.is_delivered)
+            if self._ledger.has_latest_read(entries)
+            else None
         )
         stall_timeout = get_stall_timeout(config)
         self._sender = Sender(pool, self.spool, send_rates)
@@ -131,6 +137,8 @@ class Mover:
             with self._scheduler_lock:
                 report = self._scheduler.build_report(report_time := self._get_time())
                 is_idle = not (self._scheduler.has_orders or self._scheduler.has_urgent_report)
+            if report.has_new_ledger:
+                report = replace(report, begun_file_ids=self._begun_file_ids)
             try:
                 reply = await self._send_report(replace(report, wait_seconds=REPORT_INTERVAL if is_idle else 0.0))
                 if reply.epoch > self._scheduler.epoch:
@@ -141,6 +149,8 @@ class Mover:
                 continue
             if reply.epoch >= self._scheduler.epoch:
                 self._sender.handle_orders(reply)
+                if report.has_new_ledger and self._begun_file_ids is None:
+                    self._ledger.start_marker()
             self._advance_scheduler(self._scheduler.handle_orders, report, reply)
             with self._scheduler_lock:
                 is_streaming = self._scheduler.estimate_mounted_read_time() > 3 * STREAMING_REPORT_INTERVAL
@@ -208,9 +218,10 @@ class Mover:
         self.spool.delete_file(entry.file.content_id)
 
     async def _send_file(self, file: FileInfo, destination: ReplicaLocation) -> None:
-        event: messages.Event = messages.SendSucceeded(file)
+        event: messages.Event = messages.SendSucceeded(file, may_lack_pieces=True)
         try:
-            await self._sender.send_file(file, destination)
+            writer = await self._sender.send_file(file, destination)
+            self._tasks.create_task(self._wait_for_pieces(file, writer))
         except (CostageError, OSError) as error:
             _logger.warning("cannot send %s to %s: %s", file.path, destination.site, error)
             event = messages.SendFailed(file, isinstance(error, SpoolDamagedError))
@@ -218,6 +229,11 @@ class Mover:
         self._advance_scheduler(self._scheduler.handle_event, event)
         if file.size >= BUSY_REPORT_INTERVAL * self._config.tape.drive_rate:
             self._report_due.set()  # A task may be waiting for this file alone.
+
+    async def _wait_for_pieces(self, file: FileInfo, writer: ReplicaWriter) -> None:
+        with contextlib.suppress(CostageError, OSError):
+            if not await writer.wait_until_finished():
+                self._advance_scheduler(self._scheduler.handle_event, messages.PiecesWritten(file))
 
     async def _handle_drive_events(self) -> None:
         previous_event = None

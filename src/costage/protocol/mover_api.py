@@ -36,6 +36,8 @@ class MoverOrders(msgspec.Struct, frozen=True):
     cluster_map: ClusterMap
     latest_sent_at: float = 0.0
     """The highest `sent_at` of the mover's reports. A mover that restarts with an earlier clock continues from it."""
+    unsealed_file_ids: frozenset[int] = frozenset()
+    """The files in the report's results of which the broker records no sealed replica."""
 
 
 class MoverReport(ChangeRequest[MoverOrders], frozen=True):
@@ -61,6 +63,8 @@ class MoverReport(ChangeRequest[MoverOrders], frozen=True):
     """By file id, why the tape service did not deliver the file at the latest attempt."""
     first_sent_at: float = 0.0
     """The `sent_at` of the process's first report, which identifies the process."""
+    begun_file_ids: tuple[int, ...] | None = None
+    """With `has_new_ledger`, the files whose reads had begun and were not delivered. None if it may lack some."""
 
     def list_subjects(self) -> list[str]:
         return [f"mover {self.mover}"]

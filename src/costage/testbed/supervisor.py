@@ -350,8 +350,8 @@ class ServiceSupervisor:
         cleanup.terminate_processes([process for process in commands if process.pid != caller_pid], timeout=3.0)
         cleanup.kill_processes(lambda: [process for process in self._list_members() if process.pid != caller_pid])
         self.reap_children()
-        for member in self._config.etcd:
-            remove_marker(Path(member.data_directory))
+        for process in (*self._config.etcd, *self._config.movers):
+            remove_marker(Path(process.data_directory))
         for agent in self._config.agents:
             remove_marker(Path(agent.data_directory, "store"))
         self._hardware.release()

@@ -209,6 +209,17 @@ def test_lost_reply_to_the_first_report_of_a_mover_gives_its_orders_no_cause(cre
         model.step()
 
 
+def test_restart_with_a_whole_ledger_gives_a_cause_only_to_the_reads_that_had_begun(create_model):
+    model = create_model({"a": 2}, tape=Tape(drives=1))
+    model.unreachable.add("mover-0")
+    model.advance(2)
+    model.call(StageFiles((0, 1), "east"), ADMIN)
+    model.advance_until(lambda: len(send_report(model, queue_depth=10)) == 2)
+    model.step()
+    orders = send_report(model, has_new_ledger=True, begun_file_ids=(0,))
+    assert {order.file.file_id: order.cause for order in orders} == {0: RecallCause.COPIES_LOST, 1: None}
+
+
 def test_cancellation_after_a_restart_of_the_mover_withdraws_the_order_and_keeps_its_cause(create_model):
     model = create_model({"a": 1}, tape=Tape(drives=1))
     model.unreachable.add("mover-0")

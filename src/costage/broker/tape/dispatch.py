@@ -72,7 +72,7 @@ class RecallDispatcher:
         is_known_process = report.first_sent_at and report.first_sent_at == self._process_ids.get(report.mover)
         if report.has_new_ledger and not (is_repeated or is_known_process):
             self._process_ids[report.mover] = report.first_sent_at
-            self._record_spool_loss(report.mover)
+            self._record_spool_loss(report)
         if report.sent_at >= self._report_times.setdefault(report.mover, 0):
             if not is_repeated:
                 self._take_back_orders(now, report)
@@ -84,7 +84,13 @@ class RecallDispatcher:
                 tape.queue_depth = report.queue_depth
                 tape.record_spooled_files(report.spooled_file_ids)
                 self._assign_recalls(now, report)
-        return self._list_orders(report.mover)
+        files = self._context.state.files
+        unsealed_ids = frozenset(
+            result.file_id
+            for result in report.results
+            if not any(replica.state is ReplicaState.SEALED for replica in files.list_replicas(result.file_id))
+        )
+        return replace(self._list_orders(report.mover), unsealed_file_ids=unsealed_ids)
 
     def _record_result(self, now: float, mover: str, result: RecallResult) -> None:
         context, recall = self._context, self._recalls.get(result.file_id)
@@ -128,9 +134,10 @@ class RecallDispatcher:
                     cause = None
                 self._context.apply(replace(recall, mover=None, cause=cause, failed_read_count=count))
 
-    def _record_spool_loss(self, mover: str) -> None:
-        for recall in [recall for recall in self._recalls.values() if recall.mover == mover and not recall.cause]:
-            self._context.apply(replace(recall, cause=RecallCause.COPIES_LOST))
+    def _record_spool_loss(self, report: MoverReport) -> None:
+        for file_id in list(self._recalls) if report.begun_file_ids is None else report.begun_file_ids:
+            if (recall := self._recalls.get(file_id)) and recall.mover == report.mover and not recall.cause:
+                self._context.apply(replace(recall, cause=RecallCause.COPIES_LOST))
 
     def _may_find_replicas(self) -> bool:
         """Return whether a recovery has yet to list a server that is not lost, and whose replicas it does not know."""
