@@ -90,6 +90,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [tape-backends](tape-backends.md) | Tape systems that schedule their own drives |
 | [tape-faults](tape-faults.md) | Telling a fault of the tape service from a fault of a file |
 | [tape-libraries](tape-libraries.md) | Feeding a tape library that orders its own reads |
+| [tape-limits](tape-limits.md) | What no mover can decide, the remaining second reads, and the mocks' sources |
 | [tape-plan](tape-plan.md) | Planning tape reads by cartridge |
 | [task-dispatch](task-dispatch.md) | Handing out tasks |
 | [whole-results-review](whole-results-review.md) | A second reading of the correctness fixes |

@@ -13,5 +13,8 @@ early, since a failure without data shows nothing.
 **Test.** `test_file_that_stops_at_one_byte_fails_while_others_are_delivered`,
 `test_service_that_stops_every_file_at_one_byte_fails_none`.
 
-**Rejected.** Failing a file that gives no data while others do: one pool that is down looks the same. Such a file stays
-deferred, and `admin recalls` lists it.
+**Errors without data.** The first fix left these deferred, because a pool that is down looks the same. But a pool has many
+files. An error now counts if it outlasts another file's delivery, and no other file has it or has recovered from it
+(`test_unknown_error_of_one_file_is_a_failed_read_once_another_is_delivered`, and for `rest`
+`test_unknown_error_is_a_failed_read_once_the_library_has_staged_another_file`). [Tape limits](tape-limits.md) has what no
+mover can decide.

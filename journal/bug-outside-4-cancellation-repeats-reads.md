@@ -11,5 +11,8 @@ returned. An online file without an order stays pinned for the recall window, un
 
 **Test.** The first two tests of `tests/unit/test_stage_queue.py`. The reproduction holds.
 
-**Cost.** Files that nobody needs may be downloaded and cached. One that comes online between the poll and the
-cancellation is still released, because the API has no conditional cancellation.
+**Cost.** Files that nobody needs may be downloaded and cached.
+
+**The race.** A file that came online between the poll and the cancellation was still released. With `rest`, a poll now
+follows the cancellation, and such a file keeps its pin (`test_file_that_comes_online_just_before_its_cancellation_is_downloaded`).
+The documented `cancel` action of a stage command releases by itself, so it still has the race.

@@ -15,3 +15,5 @@ delivery.
 
 **Cost.** Two missing files of a remote archive wait until any other file is delivered. A single requested file of a
 remote archive that calls everything missing still fails.
+With `rest` it does not once the mover has ever downloaded a file, whose
+path it now saves (`test_lost_namespace_fails_no_lone_file_after_a_restart`). A recall command [has no such control](tape-limits.md).

@@ -27,8 +27,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | |
 | K48 | A completed job is newer than the restored backup, and all control state was lost, or its record had moved into a segment. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
-| K28 | A recall always fails with an unknown message before 16 KiB of data, or with any unknown REST error. The file is deferred until an operator acts. Several missing files of a remote archive are deferred until another is delivered. | |
-| outside 9, 11 | Only one file is requested while a remote archive calls every file missing, or a door answers with a page that is not HTML. The intact file fails for a recall window. | |
+| K28 | Several files always fail with one unknown message, or no other file is delivered after a bad one. They are deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
+| outside 9 | Only one file is requested while a remote recall command calls every file missing, or only one of the requested files is on a pool that is down. The intact file fails until a retry; [a bad file looks the same](tape-limits.md). | `test_lost_namespace_of_a_recall_command_fails_no_lone_file` |
 | K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | |
 | K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md), or at a restore. | |
 | T3-3 | A host is drained in a full cache, and no other site has space. The drain waits, with overfull servers. | |
@@ -46,8 +46,8 @@ None has a test yet.
 | K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. |
 | K41 | Two users fill their default quotas, or one saves many tiny outputs. Others cannot save. |
 | K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, fills and repairs may hold 7/8 of a server's buffers, and a forwarded connection has no reservation. See also [speed](#speed). |
-| outside 4 | A file comes online between a poll and its cancellation. It is released, and a later request reads it again. |
 | K39 | Submission accepts `--memory 9TB` at a site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
+| outside 4 | A file comes online between a poll and a stage command's `cancel`, or the poll after a REST cancellation fails. It is released, and a later request reads it again. |
 | K44 | A removed server's record stays. |
 | copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`: its disk may be old. |
 

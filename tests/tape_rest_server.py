@@ -27,6 +27,7 @@ class TapeRestServer(ThreadingHTTPServer):
         self.requests, self.poll_counts, self.pins, self.submissions = {}, Counter(), set(), []
         self.unavailable_paths, self.truncated_paths, self.ranges = set(), set(), []
         self.supports_ranges, self.library, self.pending, self.lock = True, library, set(), threading.Lock()
+        self.cancelled, self.missing_error = set(), "no such file"
         self.intercept = lambda handler: False
         """Returns True after answering a request in place of the service."""
         self.stage_error, self.offline_status = "", 404
@@ -46,9 +47,11 @@ class TapeRestServer(ThreadingHTTPServer):
 
     def describe_file(self, request_id, path):
         if self.stage_error or path not in self.contents:
-            fields = {"error": self.stage_error or "no such file", "onDisk": False, "state": "FAILED"}
+            fields = {"error": self.stage_error or self.missing_error, "onDisk": False, "state": "FAILED"}
         elif (request_id, path) in self.pending:
             fields = {"onDisk": False, "state": "STARTED"}
+        elif (request_id, path) in self.cancelled:
+            fields = {"onDisk": False, "state": "CANCELLED"}
         else:
             fields = {"onDisk": (request_id, path) in self.pins, "state": "COMPLETED"}
         del fields["state" if self.dialect == "eos" else "onDisk"]
@@ -68,6 +71,9 @@ class TapeRestServer(ThreadingHTTPServer):
             self.complete_recalls({key for key in self.pending if key[1] in online_paths})
         match method, route:
             case "POST", ["stage", request_id, "cancel"] if request_id in self.requests:
+                if not set(body["paths"]) <= set(self.requests[request_id]):
+                    return 400, {"status": 400, "title": "A file is not in the request"}
+                self.cancelled |= self.pending & {(request_id, path) for path in body["paths"]}
                 self.cancel_recalls(request_id, body["paths"])
                 return 200, None
             case "POST", ["stage", *chosen_id] if len(chosen_id) < 2:  # Only the mock lets a client choose the id.
@@ -84,7 +90,7 @@ class TapeRestServer(ThreadingHTTPServer):
                 return 201, {"requestId": request_id}
             case "POST", ["archiveinfo"]:
                 return 200, [
-                    {"path": path} | ({"locality": "TAPE"} if path in self.contents else {"error": "no such file"})
+                    {"path": path} | ({"locality": "TAPE"} if path in self.contents else {"error": self.missing_error})
                     for path in body["paths"]
                 ]
             case "GET", ["stage", request_id] if request_id in self.requests:
@@ -127,7 +133,8 @@ class _Handler(BaseHTTPRequestHandler):
         status, body = 206 if offset else 200, server.contents[path][offset:]
         self.close_connection = path in server.truncated_paths
         server.truncated_paths.discard(path)
-        self.send_body(status, body[:-10] if self.close_connection else body, **{"Content-Length": len(body)})
+        headers = {"Content-Length": len(body), "Content-Type": "application/octet-stream"}
+        self.send_body(status, body[:-10] if self.close_connection else body, **headers)
 
     def handle_request(self):
         server, body = self.server, self.rfile.read(int(self.headers.get("Content-Length", 0)))
@@ -148,5 +155,10 @@ class _Handler(BaseHTTPRequestHandler):
             self.send_body(status, json.dumps(reply).encode() if reply else b"")
         else:
             self.send_body(307 if server.dialect == "eos" else 302, Location=f"{server.url}{self.path}?transfer")
+
+    def do_HEAD(self):
+        """The namespace answers, without a pool."""
+        content = self.server.contents.get(unquote(self.path))
+        self.send_body(404 if content is None else 200, **{"Content-Length": len(content or b"")})
 
     do_GET = do_POST = do_DELETE = handle_request

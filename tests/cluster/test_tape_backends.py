@@ -1,7 +1,10 @@
 """Jobs on real tape backends, chosen in the configuration."""
 
+import random
 import socket
 import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -20,6 +23,7 @@ from costage.testbed.tape_content import generate_content
 from tests.cold_dataset import FILE_SIZE, JOB_TIMEOUT, WORKER_SCRIPT, read_mover_logs
 from tests.cta_library import CtaLibrary
 from tests.tape_rest_server import TapeRestServer
+from tests.unit.test_tape_random_faults import REST_FAULTS
 
 ALGORITHMS = {"/data/a": "adler32", "/data/b": "md5", "/data/c": "sha256", "/data/missing": "adler32"}
 *PATHS, MISSING_PATH = ALGORITHMS
@@ -101,8 +105,8 @@ def test_rest_backend_survives_an_expired_token_and_an_interrupted_download(star
     assert ranges == [f"bytes={19 * 2**19}-"]  # The end of the last whole block that the spool had.
 
 
-@pytest.mark.parametrize("backend", ["rest", "command"])
-def test_cta_gets_all_files_before_its_first_mount_and_no_cancelled_ones(start_testbed, tmp_path, backend):
+def prepare_service(tmp_path, backend):
+    """Return the port for a `TapeRestServer`, and the options with which `backend` uses it."""
     pki.create_security_directory(tmp_path / "security", ["127.0.0.1"])
     (tmp_path / "token").write_text("first")
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -113,6 +117,12 @@ def test_cta_gets_all_files_before_its_first_mount_and_no_cancelled_ones(start_t
         "rest": {"url": url, "token_file": str(tmp_path / "token"), "ca_path": ca_path},
         "command": {"command": [*script, "read", "{path}"], "stage_command": script},
     }[backend] | {"poll_interval": "0.5s"}
+    return port, options
+
+
+@pytest.mark.parametrize("backend", ["rest", "command"])
+def test_cta_gets_all_files_before_its_first_mount_and_no_cancelled_ones(start_testbed, tmp_path, backend):
+    port, options = prepare_service(tmp_path, backend)
     files = [
         TapeFile(f"/data/{name}/{index}", 100_000, "", f"{name}{index // 2}", index % 2)
         for name in "abcd"
@@ -139,6 +149,51 @@ def test_cta_gets_all_files_before_its_first_mount_and_no_cancelled_ones(start_t
             return len(library.mounts), sorted(library.read_paths)
 
     assert testbed.run_function("mover-0", run_jobs_beside_the_mover) == (24, sorted(file.path for file in files[:48]))
+
+
+@pytest.mark.parametrize(("backend", "seed"), [("rest", 1), ("command", 2)])
+def test_service_that_fails_at_random_under_load_fails_no_read_and_repeats_none(start_testbed, tmp_path, backend, seed):
+    port, options = prepare_service(tmp_path, backend)
+    generator = random.Random(seed)
+    files = [
+        TapeFile(f"/data/{index}", generator.randrange(1, 3 * 2**20), "", f"V{index % 3}", index) for index in range(24)
+    ]
+    testbed = start_cluster(start_testbed, backend, options, files)
+
+    def run_load_beside_the_mover():
+        def inject_fault(handler):
+            if is_faulty := generator.random() < 0.2:
+                faults.append(fault := generator.choice(REST_FAULTS))
+                fault(handler)
+            return is_faulty
+
+        def read_files(paths):
+            return [path for path in paths if costage.open(path, timeout=2 * JOB_TIMEOUT).read() != contents[path]]
+
+        library, faults = CtaLibrary(files, drive_count=2, min_age=0, mount_time=0.2, rate=10e6), []
+        contents = {file.path: generate_content(file.path, 0, file.size) for file in files}
+        datasets = [list(contents), *(generator.sample(list(contents), 8) for _ in range(5))]
+        script = """if True:
+            import os, costage
+            from costage.testbed.tape_content import generate_content
+            for file in map(costage.open, open(os.environ["COSTAGE_FILE_LIST"]).read().split()):
+                assert file.read() == generate_content(file.name, 0, file.size)
+        """
+        command = [sys.executable, "-c", script]
+        with TapeRestServer(tmp_path / "security", contents, port=port, library=library) as server:
+            server.intercept = inject_fault
+            cancelled_job = costage.Client().stage(datasets[0], site="east")
+            wait_until(lambda: library.read_paths, JOB_TIMEOUT)
+            cancelled_job.cancel()
+            jobs = [costage.Client().submit(paths, command, workers=1, rate="1MB/s") for paths in datasets[:4]]
+            with ThreadPoolExecutor(len(datasets)) as executor:
+                assert not any(executor.map(read_files, datasets))
+            assert [job.wait(JOB_TIMEOUT).state for job in jobs] == ["completed"] * len(jobs)
+        return Counter(library.read_paths), len(faults)
+
+    read_counts, fault_count = testbed.run_function("mover-0", run_load_beside_the_mover)
+    assert read_counts == Counter(file.path for file in files)
+    assert fault_count >= 5
 
 
 def test_drive_streams_past_short_gaps(start_testbed):

@@ -205,6 +205,23 @@ def test_files_that_a_remote_archive_all_calls_missing_wait_until_it_delivers_an
     assert [classify_read(drive, path) for path in paths] == ["failed"] * 3
 
 
+UNKNOWN_ERROR_SCRIPT = 'cat ".$1" 2> /dev/null || (echo "request $$ for $1 gave up" >&2; exit 1)'
+
+
+def test_unknown_error_of_one_file_is_a_failed_read_once_another_is_delivered(tmp_path):
+    drive = open_script_drive(tmp_path, UNKNOWN_ERROR_SCRIPT)
+    (tmp_path / "b").write_text("x")
+    outcomes = [classify_read(drive, f"/{name}", size=1) for name in "aaaabaaa"]
+    assert outcomes == ["deferred"] * 4 + ["delivered"] + ["failed"] * 3
+
+
+def test_unknown_error_that_another_file_has_or_had_fails_no_file(tmp_path):
+    drive = open_script_drive(tmp_path, UNKNOWN_ERROR_SCRIPT)
+    for intact_name in "cb":
+        (tmp_path / intact_name).write_text("x")
+        assert "failed" not in [classify_read(drive, f"/{name}", size=1) for name in "abc" * 4]
+
+
 STOPPING_SCRIPT = f'if [ -e "stop-$(basename $1)" ]; then head -c $(({CHUNK_SIZE} + 9 - $2)) /dev/zero; exit 1; fi; '
 STOPPING_SCRIPT += f"head -c $(({SIZE} - $2)) /dev/zero"
 

@@ -274,3 +274,48 @@ def test_restarted_mover_cancels_the_requests_of_its_predecessor(server, options
     drive.cancel_files([FILE])
     drive.prefetch_files([])
     assert (server.requests, server.pending) == ({}, set())
+
+
+def test_text_page_of_the_door_fails_no_lone_file(server, drive):
+    server.intercept = lambda handler: handler.path.endswith("?transfer") and not handler.send_body(200, b"Back soon")
+    for _ in range(4):
+        with pytest.raises(FileUnavailableError):
+            read_file(drive)
+
+
+def test_lost_namespace_fails_no_lone_file_after_a_restart(server, options, tmp_path):
+    first, second = (open_drive(TapeConfig("rest", options), "stream-0") for _ in range(2))
+    first.load_state(tmp_path)
+    read_file(first)
+    second.load_state(tmp_path)
+    server.contents = {}
+    with pytest.raises(FileUnavailableError):
+        read_file(second, TapeFile("/other", 1, "", "", 0))
+
+
+@pytest.mark.parametrize("is_staged_earlier", [False, True])
+def test_unknown_error_is_a_failed_read_once_the_library_has_staged_another_file(server, drive, is_staged_earlier):
+    def read_bad_file():
+        wait_until(lambda: bad_file.path in drive.prefetch_files([FILE, bad_file]), interval=0)
+        drive.read_file(bad_file, 0, pytest.fail)
+
+    server.missing_error, bad_file = "cannot position to fSeq 7", TapeFile("/bad", 1, "", "", 0)
+    if is_staged_earlier:
+        wait_until(lambda: drive.prefetch_files([FILE]), interval=0)
+    with pytest.raises(FileUnavailableError):
+        read_bad_file()
+    assert read_file(drive) == CONTENT
+    for _ in range(3):
+        with pytest.raises(FileUnavailableError if is_staged_earlier else TapeReadError):
+            read_bad_file()
+
+
+def test_file_that_comes_online_just_before_its_cancellation_is_downloaded(server, drive):
+    server.poll_counts = defaultdict(lambda: -(10**9))
+    server.intercept = lambda handler: handler.path.endswith("/cancel") and server.complete_recalls(server.pending)
+    drive.prefetch_files([FILE])
+    drive.cancel_files([FILE])
+    assert drive.prefetch_files([]) == {FILE.path}
+    assert (read_file(drive), len(server.submissions)) == (CONTENT, 1)
+    drive.prefetch_files([])
+    assert (server.requests, server.pins) == ({}, set())

@@ -1,10 +1,13 @@
 """A tape backend for systems with the WLCG Tape REST API, such as CTA and dCache."""
 
+import contextlib
+import math
 from collections.abc import Callable, Sequence
 from http import HTTPStatus
 from pathlib import Path
 
 from costage.model.config import TapeConfig
+from costage.model.durable import write_file
 from costage.tape.drive import (
     CORRUPT_FILE_PATTERN,
     MISSING_FILE_PATTERN,
@@ -20,6 +23,7 @@ from costage.tape.staging import StageQueue
 
 MAX_DOWNLOAD_COUNT = 3
 """A file is staged again after this many interrupted downloads, or after one that the door refuses."""
+_CONTROL_FILE_NAME = "control-path"
 
 
 class RestDrive(TapeDrive):
@@ -31,10 +35,18 @@ class RestDrive(TapeDrive):
         self._queue = StageQueue(self._client, self._options)
         self._control_path = ""
         """The latest downloaded file. A service that calls it missing too has lost its namespace, not one file."""
+        self._control_file: Path | None = None
         self._history = FaultHistory()
+        self._request_times: dict[str, float] = {}
+        """By path, when each file that the service has failed to stage was first requested."""
+        self._staged_at = -math.inf
+        """When the latest downloaded file came online. One that waited in the buffer says nothing about the library."""
 
     def load_state(self, directory: Path) -> None:
         self._queue.load_requests(directory)
+        self._control_file = directory / _CONTROL_FILE_NAME
+        with contextlib.suppress(OSError, UnicodeError):
+            self._control_path = self._control_file.read_text(encoding="utf-8")
 
     def check_health(self) -> None:
         self._client.check_service()
@@ -49,6 +61,7 @@ class RestDrive(TapeDrive):
         path, entry = self._options.translate_path(file.path), self._queue.get_staged_entry(file)
         if entry.result and (failure := entry.result.failure):
             entry.is_finished = True
+            self._request_times.setdefault(path, entry.requested_at)
             error_type = TapeReadError if self._is_file_at_fault(file, path, failure) else FileUnavailableError
             raise error_type(f"{self._options.url} could not stage {path}: {failure}")
         try:
@@ -58,7 +71,11 @@ class RestDrive(TapeDrive):
             entry.is_finished = True
             raise
         except FileUnavailableError as error:
-            if isinstance(error, SizeMismatchError) and self._history.confirm_symptom(path, error.size):
+            if (
+                isinstance(error, SizeMismatchError)
+                and self._client.confirm_size(path, error.size)
+                and self._history.confirm_symptom(path, error.size)
+            ):
                 entry.is_finished = True
                 raise TapeReadError(str(error)) from None
             status = error.status if isinstance(error, DownloadRefusedError) else HTTPStatus.SERVICE_UNAVAILABLE
@@ -69,7 +86,13 @@ class RestDrive(TapeDrive):
                 raise TapeReadError(f"expected {file.size} bytes, but {error}") from None
             raise
         entry.is_finished = True
+        self._staged_at = max(self._staged_at, entry.finished_at)
+        self._request_times.pop(path, None)
         self._control_path = path
+        if self._control_file:
+            with contextlib.suppress(OSError):
+                write_file(self._control_file, path.encode())
+                self._control_file = None  # One file for each process suffices.
         self._history.record_delivery(path)
 
     def _is_file_at_fault(self, file: TapeFile, path: str, failure: str) -> bool:
@@ -80,7 +103,8 @@ class RestDrive(TapeDrive):
         if CORRUPT_FILE_PATTERN.search(failure):
             return self._history.confirm_symptom(path, "corrupt")
         if not MISSING_FILE_PATTERN.search(failure):
-            return False
+            is_isolated = info.locality != "UNAVAILABLE" and self._history.confirm_error(path, failure)
+            return is_isolated and self._staged_at >= self._request_times[path]
         if not MISSING_FILE_PATTERN.search(info.error or ""):
             # The namespace has the file. Its tape copy may be missing, or something that the service needs.
             return path in failure and self._history.confirm_symptom(path, "no copy", needs_delivery=True)

@@ -1,6 +1,7 @@
 """A blocking client of the WLCG Tape REST API v1, and of the WebDAV door that serves the staged files."""
 
 import re
+import secrets
 import ssl
 from collections.abc import Collection, Iterator
 from http import HTTPStatus
@@ -171,14 +172,32 @@ class TapeRestClient:
         url = f"{self._get_endpoint()}/release/{request_id}"
         self._send_request("POST", url, {"paths": paths}, _FILE_ERROR_STATUSES)
 
-    def cancel_files(self, request_id: str, paths: list[str]) -> None:
+    def cancel_files(self, request_id: str, paths: list[str]) -> list[StagedFile] | None:
         url = f"{self._get_endpoint()}/stage/{request_id}/cancel"
         self._send_request("POST", url, {"paths": paths}, _FILE_ERROR_STATUSES)
-        self.release_files(request_id, paths)
+        try:
+            return self.poll_request(request_id, paths)
+        except DriveFailedError:
+            self.release_files(request_id, paths)  # The polls of a broken request never succeed.
+            return None
 
     def delete_request(self, request_id: str) -> None:
         """This also cancels the request's unfinished files."""
         self._send_request("DELETE", f"{self._get_endpoint()}/stage/{request_id}", None, _FILE_ERROR_STATUSES)
+
+    def confirm_size(self, path: str, size: int) -> bool:
+        """Return False if the namespace contradicts a download's `size`, or the door serves a random name too."""
+        url = self._options.url.rstrip("/") + quote(path)
+        try:
+            headers = self._load_credentials()
+            head = self._pool.request("HEAD", url, headers=headers)
+            with self._pool.request(
+                "GET", f"{url}.{secrets.token_hex(8)}", headers=headers, preload_content=False
+            ) as control:
+                is_contradicted = head.status == HTTPStatus.OK and head.headers.get("Content-Length") != str(size)
+                return control.status in _FILE_ERROR_STATUSES and not is_contradicted
+        except _REQUEST_ERRORS:
+            return False
 
     def iterate_chunks(self, path: str, size: int, offset: int) -> Iterator[bytes]:
         """Download a staged file of `size` bytes from `offset`, or raise `FileUnavailableError`."""

@@ -72,8 +72,8 @@ class StageService(Protocol):
 
     def release_files(self, request_id: str, paths: list[str]) -> None: ...
 
-    def cancel_files(self, request_id: str, paths: list[str]) -> None:
-        """Also release those that have come online since the latest poll."""
+    def cancel_files(self, request_id: str, paths: list[str]) -> list[StagedFile] | None:
+        """Return the files' states after the cancellation, or else release those that have come online."""
 
     def delete_request(self, request_id: str) -> None: ...
 
@@ -84,6 +84,9 @@ class RequestedFile:
     path: str
     """In the catalog."""
     size: int
+    requested_at: float = 0.0
+    finished_at: float = 0.0
+    """When a poll first gave `result`."""
     result: StagedFile | None = None
     """Set once the file is online or has failed."""
     unordered_since: float | None = None
@@ -302,7 +305,7 @@ class StageQueue:
             if stale_entry := self._latest.get(path):
                 stale_entry.is_finished = True
             request.files[path] = self._latest[path] = RequestedFile(
-                request.request_id, files[path].path, files[path].size
+                request.request_id, files[path].path, files[path].size, now
             )
 
     def _list_polls(self, now: float) -> list[_Operation]:
@@ -330,6 +333,7 @@ class StageQueue:
             entry.is_stale &= bool(entry.result) or not is_online
             entry.is_stale |= path not in results and (is_expired or entry.result is not None)
             entry.is_finished |= entry.is_cancelled and not is_online
+            entry.finished_at = entry.finished_at if entry.result else now
             entry.result = results.get(path, entry.result)
 
     def _release_finished_files(self, now: float) -> None:
@@ -359,10 +363,18 @@ class StageQueue:
     def _release_files(self, request: _Request, paths: list[str]) -> None:
         results = {path: request.files[path].result for path in paths}
         if pending_paths := [path for path, result in results.items() if result is None]:
-            self._service.cancel_files(request.request_id, pending_paths)
+            for file in self._service.cancel_files(request.request_id, pending_paths) or ():
+                if file.is_online and (path := re.sub("/+", "/", file.path)) in pending_paths:
+                    entry = request.files[path]
+                    entry.result = results[path] = file
+                    if entry.is_cancelled and path not in self._latest:
+                        # The library read it between the poll and the cancellation.
+                        entry.is_finished = entry.is_stale = False
+                        self._latest[path] = entry
+                        del results[path]
         if online_paths := [path for path, result in results.items() if result and result.is_online]:
             self._service.release_files(request.request_id, online_paths)
-        for path in paths:
+        for path in results:
             del request.files[path]
         if not request.files:
             self._service.delete_request(request.request_id)
