@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -12,7 +13,7 @@ from costage.client.session import Session
 from costage.protocol.user_api import LocateFiles
 from costage.testbed import wait_until
 from costage.testbed.tape_content import generate_content
-from tests.cluster import write_release_data
+from tests.cluster import run_rolling_upgrade, write_release_data
 from tests.cluster.conftest import run_testbed
 from tests.output_load import get_log_status
 
@@ -122,3 +123,8 @@ def test_broker_does_not_lead_agents_of_another_release(start_testbed, release_e
         process.wait()
         testbed.faults.restart_process(name)
     wait_until(lambda: get_log_status(testbed, "east").leader.epoch > epoch, 60)
+
+
+def test_rolling_upgrade_after_a_job_of_the_first_release_crashes_no_process(tmp_path, release_environment):
+    command = [sys.executable, run_rolling_upgrade.__file__, tmp_path / "testbed", Path(costage.__file__).parents[1]]
+    subprocess.run(command, env=os.environ | release_environment, check=True)

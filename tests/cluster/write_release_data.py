@@ -1,4 +1,4 @@
-"""Runs under an earlier release. Fills the testbed `sys.argv[1]` with cached files and outputs, and stops it."""
+"""Runs under an earlier release. Fills the testbed `sys.argv[1]` with files, outputs and a job, and stops it."""
 
 import sys
 import time
@@ -24,6 +24,7 @@ def store_files():
     for path in INPUTS:
         with costage.open(path) as file:
             file.read()
+    assert costage.Client().stage(list(INPUTS), site="east").wait(60).state == "completed"
 
 
 if __name__ == "__main__":

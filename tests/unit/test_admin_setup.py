@@ -181,3 +181,10 @@ def test_every_key_is_documented():
     documented = set(re.findall(r"`(\w+)`", (Path(__file__).parents[2] / "docs/configuration.md").read_text()))
     sections = [value for name, value in vars(config).items() if name.endswith("Config")] + [LocalOptions, SlurmOptions]
     assert {key for section in sections for key in section.__struct_fields__} <= documented
+
+
+@pytest.mark.parametrize("name", ["service.key", "token.key", "capability.key"])
+def test_repeated_init_names_the_key_that_it_replaces(run_costage, name):
+    assert "Kept the keys" in run_costage("admin init")
+    Path("security", name).unlink()
+    assert run_costage("admin init").startswith(f"Replaced the missing {name} ")

@@ -77,11 +77,13 @@ class Election:
         has_heard_agents = 2 * self.count_reachable_agents() > len(self._config.agents) or (
             follower.status.head.sequence > 0 and time.monotonic() - self._started_at > STARTUP_PEER_TIMEOUT
         )
-        # Agents of an earlier release exit on the first delta that they cannot decode.
-        if follower.peers.protocol_errors and 2 * self.count_reachable_agents() <= len(self._config.agents):
+        # Agents and brokers of an earlier release exit on the first delta that they cannot decode.
+        if any(peer not in self._peer_statuses for peer in follower.peers.peers):
+            return False
+        if follower.peers.protocol_errors:
             if has_heard_agents and self._logged_errors != follower.peers.protocol_errors:
                 self._logged_errors = dict(follower.peers.protocol_errors)
-                _logger.error("not leading until most agents run this release: %s", self._logged_errors)
+                _logger.error("not leading while an agent or broker runs another release: %s", self._logged_errors)
             return False
         has_state = follower.is_current or (follower.is_etcd_reachable and follower.is_etcd_behind)
         return has_heard_agents and has_state and not follower.catalog.is_rebuilding

@@ -37,7 +37,16 @@ def command(config_path: Path) -> None:
         raise UsageError(f"{config_path} does not exist: start from `costage admin init --example`")
     config = load_config(config_path)
     existed = Path(config.security_directory, tls.CA_CERTIFICATE_FILE).exists()
+    key_names = tls.SERVICE_KEY_FILE, tls.TOKEN_KEY_FILE, tls.CAPABILITY_KEY_FILE
+    missing_names = [name for name in key_names if not Path(config.security_directory, name).exists()]
     pki.create_security_directory(config.security_directory, pki.list_hosts(config))
     log_command()
     action = "Kept the keys and reissued the service certificate" if existed else "Created the certificates and keys"
+    if existed and missing_names:
+        action = f"Replaced the missing {', '.join(missing_names)} and reissued the service certificate"
+        click.echo(
+            "costage: hosts and tokens with the previous keys do not work with the new ones:"
+            " copy the missing files from another service host, or install the new keys on every host",
+            err=True,
+        )
     click.echo(f"{action} in {config.security_directory}.")
