@@ -16,6 +16,8 @@ the client close just before the commit, by less than the network's delay. The g
 to the commit, so it commits again. A further probe only moves that moment, and undoing the commit would take back a
 version that readers may have seen.
 
-**Why no answer is wrong.** That client has no reply, so either outcome is allowed. The commit quotes a revision from
-before the last probe, and the broker refuses it after any later change of the name. So it never undoes a save that
-followed the client's departure by more than the 1 s for which the gateway trusts received data.
+**Why no answer is wrong.** That client has no reply, so either outcome is allowed, unless the change undoes a later save.
+Writing this down showed a gap: the gateway trusted data that was up to 1 s old. A client that left behind a partition and
+saved elsewhere within that second lost that save. Without a probe, a change now quotes a revision from the time of the client's
+latest data, so the broker refuses it after any later change of the name. Its retry needs a probe
+(`test_change_does_not_undo_a_save_just_after_its_clients_unseen_departure`).

@@ -29,6 +29,7 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.imports import deferred_import_lock
+from costage.protocol.conditions import Revision
 from costage.protocol.incidents import CHANGE_LOG_VARIABLE, record_incident
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
@@ -46,6 +47,14 @@ current_caller_check: ContextVar[Callable[[bool], None]] = ContextVar("caller_ch
 """Set by a process that acts for another, such as the gateway. It raises if that caller no longer waits.
 
 Its argument tells a change that users can see from a step that only prepares one.
+"""
+
+current_revision_check: ContextVar[Callable[[Revision, bool], Revision] | None] = ContextVar(
+    "revision_check", default=None
+)
+"""Likewise for a visible change: it returns a revision, at most its argument, at which the caller still waited.
+
+Its second argument tells whether the previous one was superseded.
 """
 
 
@@ -199,17 +208,23 @@ class Session:
         if not isinstance(request, ConditionalRequest):
             return self._call_agent(address, request, timeout)
         deadline = time.monotonic() + timeout
-        while True:
-            revision = self._cluster.rpc_client.revisions.get_revision(get_boot_time())
-            revision = revision or self._call_agent(address, GetRevision(), timeout)
+        for retry_count in itertools.count():
+            revision = self.get_cached_revision() or self._call_agent(address, GetRevision(), timeout)
             # In this order, the revision proves that the caller still waited for the change when it was issued.
-            current_caller_check.get()(isinstance(request, ChangeRequest) and request.needs_receipt())
+            is_final = isinstance(request, ChangeRequest) and request.needs_receipt()
+            current_caller_check.get()(is_final)
+            if is_final and (confirm_revision := current_revision_check.get()):
+                revision = confirm_revision(revision, retry_count > 0)
             if (remaining_time := deadline - time.monotonic()) <= 0:
                 raise UnavailableError(f"{type(request).__name__} was superseded by other changes for {timeout:.3g} s")
             request.condition.renew(revision)
             with contextlib.suppress(SupersededError):
                 reply: ReplyT = self._call_agent(address, request, remaining_time)
                 return reply
+        raise AssertionError("unreachable")
+
+    def get_cached_revision(self) -> Revision | None:
+        return self._cluster.rpc_client.revisions.get_revision(get_boot_time())
 
     def _call_agent(self, address: str, request: Request[ReplyT], timeout: float) -> ReplyT:
         token = self.token

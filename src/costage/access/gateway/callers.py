@@ -8,16 +8,20 @@ import socket
 import struct
 import termios
 import time
+from collections import deque
 from collections.abc import Callable
 
 from aiohttp import HttpVersion11, web
 from aiohttp.typedefs import Handler
 
-from costage.client.session import current_caller_check
+from costage.access.gateway.context import CLIENT
+from costage.client.session import current_caller_check, current_revision_check
 from costage.model.errors import CostageError, UnavailableError
+from costage.protocol.conditions import Revision
 
 _MAX_SILENCE = 1.0
-"""A client that has been silent for longer may have closed its connection behind a partition."""
+"""A client that has been silent for longer is probed. It may have closed its connection behind a partition."""
+_TCP_CLOCK_RESOLUTION = 0.01
 _PROBE = b"HTTP/1.1 100 Continue\r\n\r\n"
 """Every HTTP/1.1 client skips it. The client's kernel acknowledges it, or resets a connection that was closed."""
 _PROBE_TIMEOUT = 3.0
@@ -30,6 +34,9 @@ _KEEPALIVE_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE),
 )
 
+_known_revisions: deque[tuple[float, Revision]] = deque(maxlen=64)
+"""The revision at the end of each recent request, with the monotonic time."""
+
 
 class _Caller:
     def __init__(self, request: web.Request) -> None:
@@ -37,8 +44,16 @@ class _Caller:
         self._loop = asyncio.get_running_loop()
 
     def check_presence(self, is_final: bool) -> None:
-        """Called in a worker thread. Only a final change probes, since a probe restarts the client's read timeout."""
-        asyncio.run_coroutine_threadsafe(self._check_connection(is_final), self._loop).result()
+        """Called in a worker thread. It sends no probe, which would restart the client's read timeout."""
+
+        async def check_socket() -> None:
+            self._get_open_socket()
+
+        asyncio.run_coroutine_threadsafe(check_socket(), self._loop).result()
+
+    def confirm_revision(self, revision: Revision, was_superseded: bool) -> Revision:
+        """Called in a worker thread."""
+        return asyncio.run_coroutine_threadsafe(self._confirm_revision(revision, was_superseded), self._loop).result()
 
     def _get_open_socket(self) -> socket.socket:
         if (transport := self._request.transport) and not transport.is_closing():
@@ -58,9 +73,18 @@ class _Caller:
         info = self._get_open_socket().getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         return [milliseconds / 1000 for milliseconds in _TCP_INFO.unpack(info)]
 
-    async def _check_connection(self, may_probe: bool) -> None:
-        if self._get_idle_times()[0] < _MAX_SILENCE or not may_probe:
-            return
+    async def _confirm_revision(self, revision: Revision, was_superseded: bool) -> Revision:
+        """Without a probe, only the client's latest data shows that it waited, so quote a revision of that time."""
+        if (idle_time := self._get_idle_times()[0]) >= _MAX_SILENCE or was_superseded:
+            await self._probe_connection()
+            return revision
+        received_at = time.monotonic() - idle_time + _TCP_CLOCK_RESOLUTION
+        times = [
+            each.time for at, each in _known_revisions.copy() if at <= received_at and each.epoch == revision.epoch
+        ]
+        return Revision(revision.epoch, max([revision.time - idle_time, *times]))
+
+    async def _probe_connection(self) -> None:
         if self._request.version < HttpVersion11:
             return await self._probe_with_keepalive()
         if self._request.transport and not self._get_unacknowledged_size():
@@ -69,11 +93,12 @@ class _Caller:
 
     async def _probe_with_keepalive(self) -> None:
         """HTTP/1.0 has no interim replies, so an empty TCP segment asks for the acknowledgement."""
+        started_at = time.monotonic()
         with self._get_open_socket().dup() as connection, contextlib.ExitStack() as stack:
             for level, name in _KEEPALIVE_OPTIONS:
                 stack.callback(connection.setsockopt, level, name, connection.getsockopt(level, name))
                 connection.setsockopt(level, name, 1)
-            await self._wait_for_acknowledgement(lambda: self._get_idle_times()[1] < _MAX_SILENCE)
+            await self._wait_for_acknowledgement(lambda: self._get_idle_times()[1] < time.monotonic() - started_at)
 
     async def _wait_for_acknowledgement(self, is_acknowledged: Callable[[], bool]) -> None:
         deadline = time.monotonic() + _PROBE_TIMEOUT
@@ -87,10 +112,15 @@ def require_waiting_client(handler: Handler) -> Handler:
     """Return a handler whose changes are committed only while the client waits for the reply."""
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
-        token = current_caller_check.set(_Caller(request).check_presence)
+        caller = _Caller(request)
+        token = current_caller_check.set(caller.check_presence)
+        revision_token = current_revision_check.set(caller.confirm_revision)
         try:
             return await handler(request)
         finally:
             current_caller_check.reset(token)
+            current_revision_check.reset(revision_token)
+            if revision := request[CLIENT].session.get_cached_revision():
+                _known_revisions.append((time.monotonic(), revision))
 
     return handle_request
