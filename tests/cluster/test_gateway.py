@@ -12,7 +12,9 @@ from xml.etree import ElementTree
 
 import pytest
 
+from costage.model import segments
 from costage.testbed import ArchiveFile, wait_until
+from costage.testbed.archiving import register_entries
 from costage.testbed.interfaces import GatewayConnection
 from tests.programs import INTERFACE_TOPOLOGY, build_grid_environment, pause_processes, require_programs
 
@@ -211,6 +213,19 @@ def test_tape_rest_api(testbed, run_requests):
     assert run_requests(lambda send: send("DELETE", f"/api/v1/stage/{request_id}").status, user="other") == 404
     expected = [("COMPLETED", False), ("CANCELLED", False), *[("FAILED", True)] * 4]
     assert run_requests(finish_request) == expected
+
+
+def test_oversized_file_of_a_stage_request_fails_alone(testbed, run_requests):
+    def stage_files(send):
+        body = json.dumps({"files": [{"path": path} for path in (entry.path, "/data/tape/small")]})
+        url = f"/api/v1/stage/{json.loads(send('POST', '/api/v1/stage', body).body)['requestId']}"
+        wait_until(lambda: "completedAt" in json.loads(send("GET", url).body), timeout=90)
+        return [file["state"] for file in json.loads(send("GET", url).body)["files"]]
+
+    entry = segments.ArchiveFile("/data/tape/oversized", 10**11, "adler32:00000001")
+    testbed.archive_files([ArchiveFile("/data/tape/small", 1000)])
+    testbed.run_function("east", register_entries, testbed.config, [entry], user="admin")
+    assert run_requests(stage_files) == ["FAILED", "COMPLETED"]
 
 
 @require_programs("davix-get", "openssl")
