@@ -291,6 +291,8 @@ class JobStatus(Record, frozen=True):
     """The first of those outputs. None, in an older record, counts as empty."""
     coupled_paths: tuple[str, ...] = ()
     """The first of the files of `coupled_tasks`."""
+    reopened_tasks: bytes = b""
+    """The tasks that have had to start again from the beginning, so that their earlier files are no checkpoints."""
     removed_tasks: bytes = b""
     """The tasks that have lost an output to a removal or a rename from outside the job."""
     archived_output_size: int = 0

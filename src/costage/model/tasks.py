@@ -131,8 +131,9 @@ def reopen_coupled_tasks(job: Job, status: JobStatus) -> JobStatus:
 
 def reopen_tasks(job: Job, status: JobStatus, tasks: bytes) -> JobStatus:
     unfinished_tasks = get_unfinished_tasks(job, status)
-    if not subtract_task_set(tasks, unfinished_tasks):
+    if not (reopened_tasks := subtract_task_set(tasks, unfinished_tasks)):
         return status
+    status = replace(status, reopened_tasks=unite_task_sets(status.reopened_tasks, reopened_tasks))
     all_tasks = encode_task_set(range(count_tasks(job)))
     finished_tasks = subtract_task_set(all_tasks, unite_task_sets(unfinished_tasks, tasks))
     return replace(status, finished_tasks=finished_tasks, failed_worker_indexes=(), worker_indexes=None)

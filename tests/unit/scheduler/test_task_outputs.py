@@ -381,6 +381,43 @@ def test_retry_reruns_all_tasks_after_the_rename_of_an_input(create_model, is_re
     assert model.call(RetryJob("1"), USER).completed_task_count == (0 if is_renamed else 1)
 
 
+def test_retry_reruns_the_tasks_of_an_emptied_output(model):
+    attempt = Attempt(model)
+    append_as_tasks(attempt, "sums", 0, 1)
+    call_as_user(attempt).save_file("sums", overwrite=True, size=0)
+    attempt.retry_tasks(1)
+    assert model.get_job(1).completed_task_count == 0
+
+
+@pytest.mark.parametrize(("size", "is_resumed"), [(0, False), (100, True)])
+def test_retry_reruns_a_task_whose_empty_or_resumed_output_is_gone(model, size, is_resumed):
+    attempt = Attempt(model)
+    path = attempt.save_file("result", task_index=0, size=size).path
+    attempt = attempt.retry_tasks(0, 1) if is_resumed else attempt
+    call_as_user(attempt).call(RemoveOutput(path))
+    attempt.retry_tasks(1)
+    assert model.get_job(1).completed_task_count == 0
+
+
+def test_replacement_that_the_job_did_not_ask_for_may_have_any_tasks_data(model):
+    attempt = Attempt(model)
+    append_as_tasks(attempt, "sums", 0, 1)
+    call_as_user(attempt).save_file("sums", overwrite=True)
+    lose_last_task(attempt)
+    assert "sums has data of an earlier run of task 1," in model.wait_for_state(1, "failed").reason
+
+
+def test_file_of_a_finished_run_is_no_checkpoint(model):
+    attempt = Attempt(model)
+    append_as_tasks(attempt, "rows-0", 0)
+    call_as_user(attempt).call(RemoveOutput(attempt.save_file("1/0/log", task_index=0).path))
+    attempt = attempt.retry_tasks(1)
+    with pytest.raises(TaskOverwriteError, match="rows-0"):
+        append_as_tasks(attempt, "rows-0", 0)
+    append_as_tasks(attempt.retry_tasks(0), "rows-0", 0)
+    assert "earlier-attempts/1/0/rows-0" in list_names(model)
+
+
 def test_retry_ignores_removals_that_leave_the_result_whole(model):
     attempt = Attempt(model)
     attempt.save_file("1/0/result", task_index=0)

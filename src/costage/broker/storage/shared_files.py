@@ -27,6 +27,8 @@ from costage.store.namespace import MAX_DATASET_FILE_COUNT, Namespace
 
 MAX_APPENDED_PATH_COUNT = 16
 """Each change of a job's status repeats them."""
+MOVED_OUTPUT_PREFIX = "earlier-attempt"
+"""It begins both names that `move_aside` uses in a user's directory."""
 _MAX_NAMED_TASK_COUNT = 10
 _OTHER_WRITERS = TaskRuns(0, 0, b"", 0.0)
 """Writers that never run again."""
@@ -105,7 +107,9 @@ def require_counted_base(context: BrokerContext, identity: Identity, task_index:
         return
     base_runs = _list_runs(state, base)
     runs = (*base_runs, _build_run(state, identity, task_index, math.inf))
-    if _is_shared(runs, job_id) and (tasks := _find_superseded_tasks(state, base_runs, job_id)):
+    tasks = _find_superseded_tasks(state, base_runs, job_id)
+    has_finished_run = subtract_task_set(tasks, state.job_statuses[job_id].reopened_tasks) != tasks
+    if has_finished_run or (tasks and _is_shared(runs, job_id)):
         _record_appends(context, job_id, base.path, _collect_tasks(runs, job_id))
         raise TaskOverwriteError(f"{_describe_superseded_data(base.path, tasks)}: rename the file, and retry the job")
 
@@ -144,15 +148,16 @@ def record_shared_file(context: BrokerContext, output: Output, replaced: Output)
 
 def record_removed_results(context: BrokerContext, now: float, identity: Identity, outputs: list[Output]) -> None:
     """Call this before `outputs` lose their names. A retry of their unfinished jobs must save them again."""
-    state, runs_by_job = context.state, defaultdict(list)
-    for run in (run for output in outputs if output.size for run in _list_runs(state, output)):
+    state, tasks_by_job = context.state, defaultdict[int, bytes](bytes)
+    # A superseded run's file that has not moved aside may be the result of the run that resumed from it.
+    results = (output for output in outputs if not output.path.split("/")[3].startswith(MOVED_OUTPUT_PREFIX))
+    for run in (run for output in results for run in _list_runs(state, output)):
         if run.job_id not in (0, identity.job_id):
-            runs_by_job[run.job_id].append(run)
-    for job, status in list(filter(None, map(context.namespace.find_job, runs_by_job))):
-        tasks = status.removed_tasks
-        for run in runs_by_job[job.job_id] if may_run_again(now, status) else ():
-            tasks = unite_task_sets(tasks, _find_counted_tasks(state, run, job, status))
-        if tasks != status.removed_tasks:
+            tasks_by_job[run.job_id] = unite_task_sets(tasks_by_job[run.job_id], run.tasks)
+    for job, status in list(filter(None, map(context.namespace.find_job, tasks_by_job))):
+        tasks = subtract_task_set(tasks_by_job[job.job_id], encode_task_set(job.excluded_tasks))
+        tasks = unite_task_sets(tasks, status.removed_tasks)
+        if tasks != status.removed_tasks and may_run_again(now, status):
             if job.job_id not in state.jobs:
                 context.apply(job)
             context.apply(replace(status, removed_tasks=tasks))
@@ -166,13 +171,14 @@ def _list_shared_outputs(namespace: Namespace, status: JobStatus) -> list[tuple[
 
 
 def attribute_replaced_files(context: BrokerContext, job: Job, status: JobStatus) -> None:
-    """Call this before any task is reopened: a user's replacement of a shared file may keep finished tasks' data."""
-    state, unfinished_tasks = context.state, get_unfinished_tasks(job, status)
+    """Call this before any task is reopened: a user's replacement of a shared file may keep its tasks' data."""
+    # Only a user whom `plan_append_undo` has asked for it is trusted to have removed that of the unfinished tasks.
+    was_requested = status.reason_code == "output_failed" and status.started_at is None
+    removed_tasks = unite_task_sets(get_unfinished_tasks(job, status), encode_task_set(job.excluded_tasks))
     for output, tasks in _list_shared_outputs(context.namespace, status):
-        runs, finished_tasks = _list_runs(state, output), subtract_task_set(tasks, unfinished_tasks)
-        finished_tasks = subtract_task_set(finished_tasks, encode_task_set(job.excluded_tasks))
-        if output.size and finished_tasks and not _collect_tasks(runs, job.job_id):
-            run = TaskRuns(job.job_id, status.attempt, finished_tasks, state.time)
+        runs, kept_tasks = _list_runs(context.state, output), subtract_task_set(tasks, removed_tasks * was_requested)
+        if output.size and kept_tasks and not _collect_tasks(runs, job.job_id):
+            run = TaskRuns(job.job_id, status.attempt, kept_tasks, context.state.time)
             context.apply(replace(output, task_runs=(*runs, run)))
 
 

@@ -11,7 +11,12 @@ from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
 from costage.broker.storage.outputs import OutputNames, get_fallback_path, survives_replacement
 from costage.broker.storage.quotas import get_output_quota, get_present_quota
-from costage.broker.storage.shared_files import derive_task_runs, record_shared_file, require_counted_base
+from costage.broker.storage.shared_files import (
+    derive_task_runs,
+    record_removed_results,
+    record_shared_file,
+    require_counted_base,
+)
 from costage.model.attempts import is_attempt_running
 from costage.model.checksums import parse_checksum
 from costage.model.errors import (
@@ -291,6 +296,8 @@ class UploadManager:
             ),
             task_runs=derive_task_runs(context, output, replaced) if replaced and request.spec.is_update else (),
         )
+        if replaced and replaced.size and not output.size:
+            record_removed_results(context, now, identity, [replaced])
         state = UploadState.STAGED if upload.is_staged else UploadState.COMMITTED
         self._put_upload(replace(upload, state=state, updated_at=now, output=output))
         for replica in replicas:

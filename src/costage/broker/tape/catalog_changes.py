@@ -9,7 +9,7 @@ from costage.broker.tape.queue import TapeQueue
 from costage.model.jobs import Job, JobStatus
 from costage.model.records import FileFailure, Recall, StaleCatalog
 from costage.model.segments import SegmentKind
-from costage.model.tasks import encode_task_set, update_excluded_tasks
+from costage.model.tasks import count_tasks, encode_task_set, update_excluded_tasks
 from costage.protocol.service_api import AgentReport
 from costage.store.namespace import Namespace
 
@@ -91,6 +91,7 @@ def update_replaced_inputs(namespace: Namespace, job: Job, status: JobStatus) ->
     size_table = get_file_sizes(namespace, file_ids)
     sizes = [size_table.get(file_id, 0) for file_id in file_ids]
     job = update_excluded_tasks(replace(job, file_ids=file_ids, total_size=sum(sizes)), sizes)
+    status = replace(status, reopened_tasks=encode_task_set(range(count_tasks(job))))
     return job, replace(
         status, finished_tasks=encode_task_set(job.excluded_tasks), worker_indexes=None, failed_worker_indexes=()
     )
