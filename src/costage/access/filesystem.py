@@ -44,7 +44,8 @@ from costage.model.errors import (
     PathNotFoundError,
     UsageError,
 )
-from costage.model.paths import URL_PREFIX, is_output_path, is_within, normalize_path
+from costage.model.paths import URL_PREFIX, is_job_directory, is_output_path, is_within, normalize_path
+from costage.model.patterns import may_select_path
 from costage.protocol.user_api import Entry, ListDirectory
 
 MAX_TRACKED_FILE_COUNT = 100_000
@@ -377,6 +378,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         }
         for match in matches if partial_entries else ():
             self._client.check_selection(prefix, filter(None, map(partial_entries.get, map(str, Path(match).parents))))
+        self._client.check_job_glob(pattern, matches)
         return matches
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
@@ -394,6 +396,8 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if not names and not patterns:
             raise PathNotFoundError(f"nothing matches {path}")
         matches = set(super().expand_path(patterns, recursive, maxdepth, **options) if patterns else ())
+        for pattern in patterns if recursive else ():
+            self._client.check_job_glob(pattern, (match for match in matches if may_select_path(pattern, match)))
         for name in names:
             matches.update(self.find(name, maxdepth, options.get("withdirs", True)) if recursive else [name])
         return sorted(matches)
@@ -528,6 +532,10 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._client.remove_output(self._strip_protocol(path))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        directory = self._strip_protocol(path) if recursive and isinstance(path, str | os.PathLike) else ""
+        if is_job_directory(directory) and self._client.is_empty_job_directory(directory):
+            self._client.remove_empty_job_directory(directory)
+            return
         paths = self._copy_allowing_incomplete().expand_path(path, recursive=recursive, maxdepth=maxdepth)
         if recursive and maxdepth is None:
             # Only /outputs/USER and its parents can be empty.

@@ -40,10 +40,12 @@ from costage.protocol.user_api import (
     Entry,
     ListDirectory,
     Listing,
+    ListUnfinishedResults,
     LocatedFile,
     LocateFiles,
     Locations,
     OutputLease,
+    PartialResult,
     StatPath,
     describe_lost_output,
 )
@@ -132,6 +134,11 @@ class LookupService:
             return entry
         replicas = self._state.files.list_replicas(self._namespace.get_file(path).file_id)
         return replace(entry, failure_margin=self._servers.estimate_margin(replicas))
+
+    async def list_unfinished_results(self, identity: Identity, request: ListUnfinishedResults) -> list[PartialResult]:
+        path, id_pattern = posixpath.split(normalize_path(f"{request.path}/{request.id_pattern}"))
+        await self._synchronize_state(True)
+        return self._namespace.list_unfinished_results(path, id_pattern, self._state.add_shared_paths(identity))
 
     async def list_directory(self, identity: Identity, request: ListDirectory) -> Listing:
         path = normalize_path(request.path)

@@ -113,6 +113,7 @@ class AgentService:
             GetSiteTelemetry: self._meter.get_telemetry,
             user_api.StatPath: lookups.stat_path,
             user_api.ListDirectory: lookups.list_directory,
+            user_api.ListUnfinishedResults: lookups.list_unfinished_results,
             user_api.LocateFiles: lookups.locate_files,
             user_api.RenewLeases: self._leases.renew_leases,
             user_api.ListLeases: self._leases.list_leases,

@@ -10,7 +10,7 @@ from click.shell_completion import CompletionItem
 from costage.client.client import Client
 from costage.client.session import Session
 from costage.model.errors import CostageError, PathNotFoundError, UsageError
-from costage.model.paths import check_glob_match, normalize_path
+from costage.model.paths import check_glob_match, is_job_directory, normalize_path
 from costage.model.units import parse_duration
 from costage.protocol.user_api import Entry, ListDirectory
 
@@ -39,6 +39,7 @@ def _match_glob(client: Client, pattern: str) -> list[Entry]:
     for path in paths:
         check_glob_match(pattern, path)
     matches = [entries.get(path) or client.stat(path) for path in paths]
+    client.check_job_glob(pattern, [f"{path}/" for path in paths if is_job_directory(path)])
     return sorted(matches, key=lambda entry: (posixpath.dirname(entry.path), format_path(entry)))
 
 

@@ -3,6 +3,7 @@
 import copy
 import logging
 import os
+import posixpath
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Unpack, overload
@@ -24,11 +25,12 @@ from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session
 from costage.client.snapshots import attach_snapshot
 from costage.client.worker_share import get_task_index, get_worker_id
-from costage.model.errors import ConflictError, UsageError
+from costage.model.errors import ConflictError, PathNotFoundError, UsageError
 from costage.model.identity import Identity, format_grantee
 from costage.model.imports import deferred_import_lock
 from costage.model.jobs import ANY_SITE, JobKind, JobSpec, JobState
-from costage.model.paths import normalize_path
+from costage.model.paths import is_job_directory, normalize_path
+from costage.model.patterns import list_job_searches
 from costage.model.records import Dataset
 from costage.protocol import job_api, user_api
 from costage.protocol.batches import split_batches
@@ -140,6 +142,29 @@ class Client:
         except ConflictError as error:
             get_monitor(self.session).record_read_failure(root, error)
             raise
+
+    def list_unfinished_results(self, directory: str, id_pattern: str = "*") -> list[user_api.PartialResult]:
+        """Return the newest unfinished jobs in `/outputs/USER` whose ids match, also those without a file."""
+        return run_query(self.session, user_api.ListUnfinishedResults(directory, id_pattern), directory, self.timeout)
+
+    def check_job_glob(self, pattern: str, matched_paths: Iterable[str]) -> None:
+        """Raise ConflictError if `pattern` has matched files of some jobs, and also covers an unfinished one."""
+        for directory, id_pattern in () if self.session.allow_incomplete else list_job_searches(pattern, matched_paths):
+            results = self.list_unfinished_results(directory, id_pattern)
+            self.check_selection(directory, [Entry(each.directory, partial_result=each) for each in results])
+
+    def is_empty_job_directory(self, path: str) -> bool:
+        """Return whether `path` is the directory of an unfinished job without files."""
+        if not (is_job_directory(path) and self.list_unfinished_results(*posixpath.split(path))):
+            return False
+        try:
+            self.stat(path)
+        except PathNotFoundError:
+            return True
+        return False
+
+    def remove_empty_job_directory(self, path: str) -> None:
+        self.session.call(user_api.DiscardResult(path))
 
     def remove_output(self, path: PathArgument) -> None:
         self.remove_outputs([path])

@@ -59,6 +59,11 @@ def get_job_output_directory(user: str, job_id: int) -> str:
     return f"{OUTPUT_ROOT}/{user}/{job_id}"
 
 
+def is_job_directory(path: str) -> bool:
+    """Return whether `path` has the form `/outputs/USER/JOB`."""
+    return path.count("/") == 3 and _JOB_OUTPUT_PATH.match(f"{path}/") is not None
+
+
 def parse_job_output_path(path: str) -> tuple[int | None, int | None]:
     """Return the job id of a path below `/outputs/USER/JOB`, and the task index of one below `JOB/INDEX`."""
     match = _JOB_OUTPUT_PATH.match(path)

@@ -384,6 +384,14 @@ class SharedPaths(Record, frozen=True):
     paths: tuple[str, ...]
 
 
+class DiscardedResult(Record, frozen=True):
+    """The user has removed outputs of an unfinished attempt, so its empty directory refuses no selection."""
+
+    job_id: int
+    attempt: int
+    discarded_at: float
+
+
 class UserPolicy(Record, frozen=True):
     user: str
     share: float = 1.0

@@ -13,6 +13,7 @@ from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     ClusterMap,
     Dataset,
+    DiscardedResult,
     FailedRecall,
     FileFailure,
     Maintenance,
@@ -42,6 +43,7 @@ Change = (
     Archival
     | CatalogSegment
     | Dataset
+    | DiscardedResult
     | FailedRecall
     | FileFailure
     | Job
@@ -146,6 +148,7 @@ class ClusterState:
         self.removed_contents: dict[int, RemovedContent] = {}
         self.pending_outputs: dict[int, PendingOutput] = {}
         self.outputs: dict[str, Output] = {}
+        self.discarded_results: dict[int, DiscardedResult] = {}
         self.shared_paths: dict[str, SharedPaths] = {}
         self.user_policies: dict[str, UserPolicy] = {}
         self.jobs: dict[int, Job] = {}
@@ -178,6 +181,7 @@ class ClusterState:
             "PendingOutput": self.pending_outputs,
             "Output": self.outputs,
             "OutputTombstone": self.output_tombstones,
+            "DiscardedResult": self.discarded_results,
             "SharedPaths": self.shared_paths,
             "UserPolicy": self.user_policies,
             "Job": self.jobs,

@@ -39,7 +39,10 @@ class PartialResult(msgspec.Struct, frozen=True):
     def check_selection(self, root: str, caller_job_id: int | None) -> None:
         """Raise if the entry was found by a search of `root`."""
         if is_within(self.directory, root) and self.job_id != caller_job_id:
-            raise ConflictError(f"{root} is incomplete: {self.reason}; to use its files anyway, {_OPTION_HINT}")
+            raise self.build_error(root)
+
+    def build_error(self, root: str) -> ConflictError:
+        return ConflictError(f"{root} is incomplete: {self.reason}; to use its files anyway, {_OPTION_HINT}")
 
 
 class Entry(msgspec.Struct, frozen=True):
@@ -93,6 +96,13 @@ class ListDirectory(Request[Listing], frozen=True):
     """Omit the entries whose name does not start with this."""
     file_pattern: str = ""
     """The agent may omit the files whose name does not match this glob."""
+
+
+class ListUnfinishedResults(Request[list[PartialResult]], frozen=True):
+    """Lists the directories of the newest unfinished jobs in `/outputs/USER`, also those without a file."""
+
+    path: str
+    id_pattern: str = "*"
 
 
 class OutputLease(msgspec.Struct, frozen=True, array_like=True):
@@ -194,6 +204,15 @@ class RemoveOutputs(ChangeRequest[None], frozen=True):
     def list_subjects(self) -> list[str]:
         check_batch_length(self.paths)
         return list(map(get_output_subject, self.paths))
+
+
+class DiscardResult(ChangeRequest[None], frozen=True):
+    """Remove the directory of an unfinished job that has no files."""
+
+    path: str
+
+    def list_subjects(self) -> list[str]:
+        return [get_output_subject(self.path)]
 
 
 class RenameOutput(ChangeRequest[None], frozen=True):

@@ -295,6 +295,12 @@ class Catalog:
     def find_job(self, user: str, name: str) -> FinishedJob | None:
         return next(iter(self._select_jobs("user = ? AND name = ? ORDER BY job_id DESC LIMIT 1", user, name)), None)
 
+    def list_job_ids(self, user: str, states: Sequence[JobState]) -> list[int]:
+        rows = self._run_query(
+            f"SELECT job_id FROM jobs WHERE user = ? AND state {_IN_LIST}", user, _encode_list(states)
+        )
+        return [job_id for (job_id,) in rows]
+
     def list_jobs(
         self, user: str | None, label: str | None, states: Sequence[JobState], limit: int
     ) -> list[FinishedJob]:

@@ -4,14 +4,16 @@ import functools
 import itertools
 import posixpath
 from collections.abc import Callable, Collection, Iterator
+from fnmatch import fnmatchcase
 
-from costage.model.jobs import Job, JobStatus
+from costage.model.jobs import Job, JobKind, JobStatus
 from costage.model.paths import (
     EARLIER_ATTEMPTS_NAME,
     OUTPUT_ROOT,
     get_job_output_directory,
     parse_job_output_path,
 )
+from costage.model.patterns import may_select_path
 from costage.model.records import Output
 from costage.model.segments import JOB_HISTORY_RETENTION, CatalogSegment
 from costage.model.state import Change, ClusterState
@@ -59,6 +61,32 @@ class JobOutputs:
         outputs = itertools.islice(self._iterate_outputs(get_job_output_directory(user, job_id)), _SAMPLED_OUTPUT_COUNT)
         oldest_time = self._state.time - JOB_HISTORY_RETENTION
         return any(output.job_id == job_id and output.saved_at > oldest_time for output in outputs)
+
+    def iterate_unfinished_results(
+        self, user: str, id_pattern: str, archived_job_ids: list[int]
+    ) -> Iterator[PartialResult]:
+        """Yield the unfinished jobs whose ids match, newest first."""
+        job_ids = {*archived_job_ids, *(job.job_id for job in self._state.jobs.values() if job.user == user)}
+        for job_id in sorted(job_ids, reverse=True):
+            directory = get_job_output_directory(user, job_id)
+            if fnmatchcase(str(job_id), id_pattern) and (result := self.find_partial_result(f"{directory}/*")):
+                if any(self._iterate_outputs(directory)):
+                    yield result
+                elif (found := self._find_job(job_id)) and self._is_result_expected(*found):
+                    hint = f"it has saved nothing, and `costage rm -r {directory}` excludes it"
+                    yield PartialResult(directory, f"{result.reason}; {hint}", job_id)
+
+    def _is_result_expected(self, job: Job, status: JobStatus) -> bool:
+        """A merge of several jobs, or a job that may wait for one, must not refuse the merge's selection."""
+        record = self._state.discarded_results.get(job.job_id)
+        if job.spec.kind is not JobKind.COMPUTE or (record and record.attempt == status.attempt):
+            return False
+        datasets, path = self._state.datasets, get_job_output_directory(job.user, job.job_id)
+        names = (*job.spec.dataset, *job.spec.secondary)
+        patterns = (each for name in names for each in (datasets[name].paths if name in datasets else [name]))
+        prefixes = {"/".join(each.split("/", 4)[:4]) for each in patterns if each.startswith(OUTPUT_ROOT)}
+        is_merge = any(may_select_path(prefix, path) for prefix in prefixes)
+        return not is_merge and bool(job.file_ids or not job.after_ids)
 
     def find_partial_result(self, path: str) -> PartialResult | None:
         user, _, name = path.removeprefix(f"{OUTPUT_ROOT}/").partition("/")

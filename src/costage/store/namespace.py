@@ -22,8 +22,9 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.identity import Identity
+from costage.model.jobs import JobState
 from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, check_glob_match, is_output_path, is_within, normalize_path
-from costage.model.patterns import may_select_path
+from costage.model.patterns import list_job_searches, may_select_path
 from costage.model.records import FileInfo, Output, ReplicaState
 from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
 from costage.model.state import Change, ClusterState
@@ -32,6 +33,7 @@ from costage.protocol.user_api import (
     Entry,
     ListDirectory,
     Listing,
+    PartialResult,
     build_incomplete_error,
     describe_lost_output,
 )
@@ -45,6 +47,8 @@ MAX_SCANNED_ENTRY_COUNT = 300_000
 """Bounds the time for which one dataset's resolution blocks the broker."""
 MAX_SEARCHED_FILE_COUNT = 100_000
 """Bounds the time for which one page of a listing with a `file_pattern` blocks an agent to about 50 ms."""
+MAX_UNFINISHED_RESULT_COUNT = 32
+_UNSUCCESSFUL_STATES = [state for state in JobState if state.is_final and state is not JobState.COMPLETED]
 _MAX_FILE_PATTERN_LENGTH = 256
 _MAX_BATCH_LENGTH = 4096
 
@@ -174,6 +178,20 @@ class Namespace:
             return self._state.jobs[job_id], self._state.job_statuses[job_id]
         self.require_segments(SegmentKind.JOBS)
         return self.catalog.get_job(job_id)
+
+    def list_unfinished_results(
+        self, directory: str, id_pattern: str, identity: Identity | None
+    ) -> list[PartialResult]:
+        """Return the newest unfinished jobs in `/outputs/USER` that `identity` may see, except its own."""
+        self.require_segments(SegmentKind.JOBS)
+        user = directory.removeprefix(f"{OUTPUT_ROOT}/")
+        archived_ids = self.catalog.list_job_ids(user, _UNSUCCESSFUL_STATES)
+        results = (
+            result
+            for result in self._job_outputs.iterate_unfinished_results(user, id_pattern, archived_ids)
+            if not identity or (result.job_id != identity.job_id and identity.can_stat(result.directory))
+        )
+        return list(itertools.islice(results, MAX_UNFINISHED_RESULT_COUNT))
 
     def get_output_size(self, owner: str) -> int:
         """Return the total size of the saved outputs of `owner`."""
@@ -361,7 +379,7 @@ class Namespace:
                 )
             if may_select_path("/".join(pattern.split("/")[:2]), OUTPUT_ROOT):
                 self.pending_names.check_tree(root, functools.partial(may_select_path, pattern))
-            has_match, searched_directories = False, []
+            matched_paths, searched_directories = [], []
             for file in self._match_pattern(pattern):
                 scanned_count += 1
                 if isinstance(file, str):
@@ -378,14 +396,18 @@ class Namespace:
                             raise build_incomplete_error(file.path)
                         if file.path not in patterns:
                             self._require_finished_job(file, pattern, identity)
-                    files[file.path], has_match = file, True
+                    files[file.path] = file
+                    matched_paths.append(file.path)
                 if len(files) > MAX_DATASET_FILE_COUNT:
                     raise QuotaExceededError(f"{pattern}: a dataset may have at most {MAX_DATASET_FILE_COUNT} files")
                 if scanned_count > MAX_SCANNED_ENTRY_COUNT:
                     raise QuotaExceededError(f"{pattern}: a dataset may search at most {MAX_SCANNED_ENTRY_COUNT} names")
             for directory in searched_directories:
                 self._check_searched_directory(directory, pattern, identity)
-            if not has_match:
+            for search in () if allow_incomplete else list_job_searches(pattern, matched_paths):
+                for result in self.list_unfinished_results(*search, identity):
+                    raise result.build_error(pattern)
+            if not matched_paths:
                 cause = "no file matches the pattern" if _WILDCARD.search(pattern) else "no such file or directory"
                 raise denial or PathNotFoundError(f"{pattern}: {cause}")
         if not files:

@@ -5,6 +5,7 @@ match these names instead, and every open at or below such a name repeats the re
 """
 
 import posixpath
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -17,9 +18,9 @@ class Aliases:
         self._targets: dict[str, tuple[str, str]] = {}
         """By alias, the true path and the message of the refusal."""
 
-    def add_aliases(self, entries: list[Entry], refusal: ConflictError) -> list[Entry]:
+    def add_aliases(self, entries: list[Entry], refusal: ConflictError, other_paths: Iterable[str] = ()) -> list[Entry]:
         """An alias outlasts its refusal: a program that opens it late could take a missing file for an empty result."""
-        used_paths, aliased_entries = {entry.path for entry in entries}, []
+        used_paths, aliased_entries = {entry.path for entry in entries}.union(other_paths), []
         for entry in entries:
             alias = entry.path
             while alias in used_paths:

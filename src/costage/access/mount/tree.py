@@ -14,6 +14,7 @@ from costage.access.mount.aliases import Aliases
 from costage.access.mount.nodes import NodeTable
 from costage.access.mount.recall_ahead import RecallPredictor
 from costage.access.mount.spool import OutputSpool
+from costage.access.mount.unfinished_jobs import UnfinishedJobs
 from costage.client.client import Client
 from costage.client.queries import run_query
 from costage.client.reservation_monitor import refuse_read
@@ -23,7 +24,15 @@ from costage.model.paths import EARLIER_ATTEMPTS_NAME, is_output_path, is_within
 from costage.protocol.rpc_base import Request
 from costage.protocol.unfinished_outputs import unmark_output
 from costage.protocol.upload_api import CheckOutputName
-from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, RemoveOutput, RenameOutput, StatPath
+from costage.protocol.user_api import (
+    MAX_LOCATE_PATH_COUNT,
+    DiscardResult,
+    Entry,
+    LocateFiles,
+    RemoveOutput,
+    RenameOutput,
+    StatPath,
+)
 
 _ResultT = TypeVar("_ResultT")
 _CONFIRMATION_TIMEOUT = 3.0
@@ -40,6 +49,7 @@ def require_output_path(path: str) -> None:
 class Tree:
     def __init__(self, client: Client, nodes: NodeTable) -> None:
         self.aliases = Aliases()
+        self._unfinished_jobs = UnfinishedJobs(client, self.aliases)
         self._client = client
         self._nodes = nodes
         self._local_directories: set[str] = set()
@@ -83,11 +93,14 @@ class Tree:
             with contextlib.suppress(PathNotFoundError):
                 self._client.stat(path)
                 self.aliases.remove_alias(path)  # It would hide that output.
+        if self._unfinished_jobs.is_in_job_alias(path):
+            return self._unfinished_jobs.stat_aliased_path(path)
         try:
             return self.fetch_entry(path)
         except PathNotFoundError:
             # Without a placeholder, `*/*/result` would skip an unfinished job that has not saved that name.
-            if path not in self._local_directories and not self.aliases.resolve_path(path)[1]:
+            is_known = path in self._local_directories or self.aliases.resolve_path(path)[1]
+            if not (is_known or self._unfinished_jobs.find_empty_directory_refusal(path)):
                 raise
             return Entry(path, is_directory=True)
 
@@ -110,7 +123,9 @@ class Tree:
         return path in self._input_entries
 
     def refuse_placeholder(self, directory: str) -> None:
-        if refusal := self.aliases.resolve_path(directory)[1]:
+        true_path, refusal = self.aliases.resolve_path(directory)
+        jobs = self._unfinished_jobs
+        if refusal and not (jobs.is_in_job_alias(directory) or jobs.list_sampled_entries(true_path)):
             try:
                 self.fetch_entry(directory)
             except PathNotFoundError:
@@ -134,11 +149,24 @@ class Tree:
 
     def list_with_aliases(self, path: str, *, allow_incomplete: bool) -> tuple[list[Entry], ConflictError | None]:
         """Return the entries of `path` or, if their selection is refused, their aliases and the refusal."""
+        jobs = self._unfinished_jobs
+        if jobs.is_in_job_alias(path):
+            return [] if allow_incomplete else jobs.list_sampled_entries(path), None
         try:
-            return self.list_directory(path, allow_incomplete=allow_incomplete), None
+            entries = self.list_directory(path, allow_incomplete=allow_incomplete)
         except ConflictError as refusal:
             entries = self.list_directory(path, allow_incomplete=True)
             return self.aliases.add_aliases(entries, refusal), refusal
+        if allow_incomplete:
+            return entries, None
+        true_path, alias_refusal = self.aliases.resolve_path(path)
+        if alias_refusal:
+            names = {posixpath.basename(entry.path) for entry in jobs.list_sampled_entries(true_path)}
+            paths = {f"{path}/{name}" for name in names}.difference(entry.path for entry in entries)
+            return entries + [Entry(each, is_directory=True) for each in sorted(paths)], None
+        if not entries and (job_refusal := jobs.find_empty_directory_refusal(path)):
+            return self.aliases.add_aliases(jobs.list_sampled_entries(path), job_refusal), job_refusal
+        return entries + jobs.list_extra_entries(path, entries), None
 
     def recall_next_files(self, opened_path: str) -> None:
         if paths := self._recall_predictor.record_open(opened_path):
@@ -165,8 +193,12 @@ class Tree:
         self.keep_directory(path)
 
     def remove_directory(self, path: str) -> None:
+        if self._unfinished_jobs.is_in_job_alias(path):
+            return  # `rm -r *` removes the job's directory by its true name.
         self._require_changeable(path)
         self._require_empty(path)
+        if self._unfinished_jobs.find_empty_directory_refusal(path):
+            self._send_request(DiscardResult(path))
         self._local_directories.discard(path)
         self.keep_directory(posixpath.dirname(path))
         self._nodes.remove_path(path)

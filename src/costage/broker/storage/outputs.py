@@ -26,9 +26,11 @@ from costage.model.paths import (
     parse_job_output_path,
 )
 from costage.model.patterns import may_select_path
-from costage.model.records import Dataset, Output, Upload
+from costage.model.records import Dataset, DiscardedResult, Output, Upload
+from costage.model.segments import JOB_HISTORY_RETENTION, SegmentKind
 from costage.protocol.user_api import (
     ABSENT_CONTENT_ID,
+    DiscardResult,
     ListDatasets,
     RegisterDataset,
     RemoveOutput,
@@ -59,6 +61,7 @@ class OutputNames:
         """`fail_job` takes the id of a job whose input is about to be removed, and the reason."""
         self._context, self._fail_job = context, fail_job
         self.handlers: Handlers = {
+            DiscardResult: self._discard_result,
             RemoveOutput: self._remove_output,
             RemoveOutputs: self._remove_outputs,
             RenameOutput: self._rename_output,
@@ -216,6 +219,23 @@ class OutputNames:
         record_removed_results(self._context, now, identity, outputs)
         for output in outputs:
             self._delete_output(now, output, f"{identity.user} has removed it")
+        self._record_discards(now, identity, [output.path for output in outputs])
+
+    def _discard_result(self, now: float, identity: Identity, request: DiscardResult) -> None:
+        identity.require_write(path := normalize_path(request.path), modify=True)
+        self._record_discards(now, identity, [f"{path}/"])
+
+    def _record_discards(self, now: float, identity: Identity, paths: list[str]) -> None:
+        """Note the unfinished jobs whose files `paths` were, unless the job itself has removed them."""
+        context, records = self._context, self._context.state.discarded_results
+        for user, job_id in sorted({(path.split("/")[2], parse_job_output_path(path)[0] or 0) for path in paths}):
+            if not job_id or job_id == identity.job_id or SegmentKind.JOBS in context.namespace.get_stale_kinds():
+                continue
+            found = context.namespace.find_job(job_id)
+            if found and found[0].user == user and found[1].state is not JobState.COMPLETED:
+                context.apply(DiscardedResult(job_id, found[1].attempt, now))
+                if (oldest := next(iter(records.values()))).discarded_at < now - JOB_HISTORY_RETENTION:
+                    context.remove_record(DiscardedResult, oldest.job_id)
 
     def _rename_output(self, now: float, identity: Identity, request: RenameOutput) -> None:
         self._require_unused([output := self._get_own_output(identity, request)])
@@ -238,6 +258,7 @@ class OutputNames:
         if replaced:
             self.retire_output(now, identity, replaced)
         self._move_output(now, output, new_path)
+        self._record_discards(now, identity, [output.path])
 
     def _list_grantees(self, path: str) -> set[str]:
         records = self._context.state.shared_paths.items()
