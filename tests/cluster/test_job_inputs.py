@@ -136,6 +136,21 @@ def test_exclusion_moves_no_file_to_another_task(testbed, tmp_path, files_per_ta
     assert testbed.run_function("east", run_job) == paths[:4]
 
 
+@pytest.mark.parametrize("output", [(), "list"])
+def test_exclusion_reruns_the_tasks_whose_local_files_a_failed_task_has_removed(testbed, tmp_path, output):
+    paths = archive_files(testbed, f"/data/destructive{len(output)}", 3)
+    script = f"{LIST_SCRIPT}-{{index}}; mv list-{{index}} {tmp_path}/result-{{index}}; touch list; "
+    script += f"if [ {{index}} = 2 ]; then rm {tmp_path}/result-*; exit 1; fi"
+
+    def run_job():
+        job = submit_script(paths, script, tmp_path, workers=1, files_per_task=1, output=output)
+        assert "exit status 1; several workers" in job.wait(TIMEOUT).reason
+        assert job.retry(exclude=paths[2]).wait(TIMEOUT).state == "completed"
+
+    testbed.run_function("east", run_job)
+    assert sorted(path.read_text().strip() for path in tmp_path.glob("result-*")) == paths[:2]
+
+
 def test_command_line_above_a_quarter_of_the_usual_stack_runs(testbed, run_costage):
     directory = "/data/long" + f"/{'a' * 200}" * 17
     testbed.archive_files(ArchiveFile(f"{directory}/{index}", 10) for index in range(20))

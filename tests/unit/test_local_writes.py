@@ -130,6 +130,12 @@ def test_tasks_may_keep_one_file_open_for_appending(job):
     assert job.run_attempt(f"touch log; exec >> log; {BARRIER}; echo $I", is_concurrent=True) == ["", ""]
 
 
+@pytest.mark.parametrize("step", ["echo $I >> log", "touch log; echo $I >> log"])
+def test_task_that_keeps_reopening_a_touched_file_blocks_no_other(job, step):
+    script = f"until test $I = 0 -o -s log; do sleep 0.01; done; touch log; until test -e ended; do {step}; "
+    assert job.run_attempt(script + "test $I = 0 || touch ended; done", is_concurrent=True) == ["", ""]
+
+
 def test_overwrite_through_a_containers_bind_mount_fails(job):
     if subprocess.run(["unshare", "-Urm", "true"]).returncode:
         pytest.skip("needs user namespaces")

@@ -226,10 +226,8 @@ class WorkerSupervisor:
             self._meter.resume_share(worker.index)
             linked_files = []
             with self._record_failure(task):
-                with self._check_gateways(worker.index, task.index):
+                with self._check_local_writes(task), self._check_gateways(worker.index, task.index):
                     private_directory = self._run_task(worker.index, task, next_task)
-                if self._write_records:
-                    TaskWrites(self._write_records, self._submit_tree, task.index).check_contents()
                 if private_directory and self._queue:
                     globs = self._launch.output_globs
                     paths = list_linked_outputs(private_directory.path, globs, private_directory.is_unchanged)
@@ -244,6 +242,26 @@ class WorkerSupervisor:
         for thread in saves:
             thread.join()
 
+    @contextlib.contextmanager
+    def _check_local_writes(self, task: Share) -> Iterator[None]:
+        """A failed command is checked too, because an exclusion may keep it from running again."""
+        failure = None
+        try:
+            yield
+        except ShareError as error:
+            failure = error
+        try:
+            if self._write_records:
+                TaskWrites(self._write_records, self._submit_tree, task.index).check_contents()
+        except OverwriteError as error:
+            if failure:
+                error.args = (f"{failure}; {error}",)
+                if failure.reason_code in (*LOSS_CODES, "revoked"):
+                    error.reason_code = failure.reason_code
+            raise
+        if failure:
+            raise failure
+
     def _check_gateways(self, worker_index: int, task_index: int) -> contextlib.AbstractContextManager[None]:
         monitor = self._gateway_monitor
         return (
@@ -254,14 +272,12 @@ class WorkerSupervisor:
     def _record_failure(self, task: Share) -> Iterator[None]:
         try:
             yield
-        except OverwriteError as error:
-            # With `--output`, a task that has published its outputs stays finished.
-            tasks = () if self._launch.output_globs else error.overwritten_tasks
-            self._append_result(ShareResult(task.index, error.reason_code, str(error), overwritten_tasks=tasks))
         except ShareError as error:
             # A worker that got SIGTERM before its supervisor would fail every task that it took.
             self._has_failed |= error.reason_code in LOSS_CODES
-            self._append_failure(task, error.reason_code, str(error))
+            # With `--output`, a task that has published its outputs stays finished.
+            tasks = error.overwritten_tasks if isinstance(error, OverwriteError) else ()
+            self._append_failure(task, error.reason_code, str(error), () if self._launch.output_globs else tasks)
         except OSError as error:
             self._has_failed = True
             self._append_failure(task, "supervisor_failed", str(error))
@@ -269,9 +285,12 @@ class WorkerSupervisor:
             # Such as RecursionError in a deep directory tree. The worker's thread must survive to take further tasks.
             self._append_failure(task, "supervisor_failed", repr(error))
 
-    def _append_failure(self, task: Share, reason_code: str, reason: str) -> None:
+    def _append_failure(
+        self, task: Share, reason_code: str, reason: str, overwritten_tasks: tuple[int, ...] = ()
+    ) -> None:
         # A file name that is not UTF-8 has surrogates, which JSON cannot hold.
-        self._append_result(ShareResult(task.index, reason_code, reason.encode(errors="backslashreplace").decode()))
+        reason = reason.encode(errors="backslashreplace").decode()
+        self._append_result(ShareResult(task.index, reason_code, reason, overwritten_tasks=overwritten_tasks))
 
     def _finish_task(self, task: Share, directory: PrivateDirectory | None, linked_files: list[os.stat_result]) -> None:
         launch = self._launch

@@ -64,6 +64,8 @@ class WriteTracer:
         self._filter_error = self._inspection_error = ""
         self._open_files: dict[tuple[str, int], object] = {}
         """By path and task index, a token of the latest open. Changed only under the lock of the file's record."""
+        self._in_place_files: set[tuple[str, int]] = set()
+        """Those that may have a descriptor without O_APPEND."""
         self._has_opened = threading.Event()
         self._execution_events: dict[int, threading.Event] = {}
         """By thread id. Its next call proves that the previous one has been executed."""
@@ -156,6 +158,12 @@ class WriteTracer:
                 with writes.record_operation(moved_file):
                     pass
         elif not status or stat.S_ISREG(status.st_mode) or source:
+            # The periodic scan never catches up with a file that is reopened all the time.
+            if (
+                operation.mode is WriteMode.APPEND
+                and (key := (operation.path, self._task_index)) in self._in_place_files
+            ):
+                self._record_closes({key: self._open_files.get(key, object())})
             with writes.record_operation(operation) as has_effect:
                 if has_effect:
                     self._execute_call(call, operation)
@@ -175,6 +183,8 @@ class WriteTracer:
             del self._execution_events[call.thread_id]
         if operation.flags & os.O_ACCMODE:
             self._open_files[operation.path, self._task_index] = object()
+            if not operation.flags & os.O_APPEND:
+                self._in_place_files.add((operation.path, self._task_index))
             self._has_opened.set()
 
     def _watch_descriptors(self) -> None:
@@ -196,8 +206,9 @@ class WriteTracer:
             if appends is False:
                 continue
             with self._records.lock_record(path) as record:
-                if self._open_files[path, task_index] is not token:
+                if self._open_files.get((path, task_index)) is not token:
                     continue
+                self._in_place_files.discard((path, task_index))
                 if appends:
                     record.open_tasks[task_index] = True
                 else:

@@ -325,7 +325,10 @@ def _list_failures(attempt: Attempt, results: Iterable[ShareResult], error: str)
             by_index[index] = ShareResult(index, "read_error", message)
     reason = f"its supervisor ended without a result: {error or 'it was killed, or its machine failed'}"
     shares = (by_index.get(index) or ShareResult(index, "workers_lost", reason) for index in attempt.share_indexes)
-    return [share for share in shares if share.reason_code]
+    # The first failure gives the job its reason code, from which a retry learns of an overwrite.
+    return sorted(
+        (share for share in shares if share.reason_code), key=lambda share: share.reason_code != "output_overwritten"
+    )
 
 
 def _decide_task_outcome(

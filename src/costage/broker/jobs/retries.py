@@ -102,6 +102,9 @@ def exclude_files(
             raise ConflictError(
                 f"cannot exclude {paths[job.file_ids[index]]}: it is in the result of the finished task {task_index}"
             )
+    if status.reason_code == "output_overwritten":
+        # An excluded task may have destroyed the local files of finished ones, and no run of it would notice.
+        finished_tasks, status = set(), replace(status, worker_indexes=None, failed_worker_indexes=())
     original_indexes = [*list_original_indexes(job), *[None] * job.secondary_count]
     excluded = [ExcludedFile(original_indexes[index], job.file_ids[index], sizes[index]) for index in sorted(indexes)]
     job = replace(
