@@ -44,7 +44,7 @@ None has a test yet.
 | K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. |
 | K41 | Two users fill their default quotas, or one saves many tiny outputs. Others cannot save. |
 | K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, fills and repairs may hold 7/8 of a server's buffers, and a forwarded connection has no reservation. See also [speed](#speed). |
-| K39 | Submission accepts `--memory 9TB` at a site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
+| K39 | Submission accepts `--memory 9TB` at a Slurm site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
 | outside 4 | A file comes online between a poll and a stage command's `cancel`, or the poll after a REST cancellation fails. It is released, and a later request reads it again. |
 | K44 | A removed server's record stays. |
 | copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`: its disk may be old. |

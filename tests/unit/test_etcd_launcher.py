@@ -63,6 +63,16 @@ async def test_damaged_data_on_a_writable_disk_is_moved_aside(launcher, others, 
     assert [call.args[0].rpartition("/")[2] for call in others.call.call_args_list] == ["list", "remove", "add"]
 
 
+async def test_interrupted_learner_does_not_announce_a_vote(launcher, tmp_path):
+    launcher._catch_up = AsyncMock(side_effect=[False, InterruptedError, True])
+    with pytest.raises(InterruptedError):
+        await launcher.prepare_disk()
+    (tmp_path / WAL_PATH).parent.mkdir(parents=True)
+    (tmp_path / WAL_PATH).write_bytes(b"first entries")
+    await launcher.prepare_disk()
+    launcher._restore_quorum.assert_awaited_once()
+
+
 def build_status(name, sequence, **flags):
     return MemberStatus(name, sequence and Position(1, sequence), **{"is_confirmed": True} | flags)
 

@@ -264,7 +264,7 @@ class Scheduler:
             )
         self.stager.full_sites.clear()
         self._supervisor.relieve_outputs(now, self._space, self.stager)
-        self._space.measure_activity(now, self._get_oldest_plan_time)
+        self._space.measure_activity(now, self._tape.list_deferred_files(), self._get_oldest_plan_time)
         self._space.begin_round()
         planning_round = self._create_round(now)
         self._active = planning_round, planning_round.iterate_steps(self._plan_times)

@@ -19,6 +19,7 @@ import msgspec
 from aiohttp import web
 
 from costage.model.config import ClusterConfig, EtcdConfig, ProcessConfig, load_config, split_address
+from costage.model.durable import sync_directory, write_file
 from costage.model.errors import UnavailableError, UsageError
 from costage.protocol import tls
 from costage.protocol.store_api import POSITION_PATH, Position
@@ -40,6 +41,8 @@ from costage.store.log import HEAD_KEY
 from costage.store.voting import MemberStatus, explain_unsafe_vote, read_disk_position
 
 _BARRIER_KEY = b"/costage/barrier"
+_LEARNER_FLAG = "costage-learner"
+"""Exists until a replaced member has caught up. A learner has no vote, so the other launchers must not count on one."""
 _STATUS_PATH = "/v1/member-status"
 _QUORUM_TIMEOUT = 20.0
 _VOTE_RETRY_INTERVAL = 0.25
@@ -132,7 +135,8 @@ class MemberLauncher:
         self.guard.wait_for_predecessor()
         if was_rolled_back := (self._directory / ROLLBACK_FLAG).exists():
             _logger.warning("%s was rolled back while etcd ran, so it counts as empty", self._directory)
-        if not was_rolled_back and any(self._directory.glob("member/wal/*.wal")):
+        must_rejoin = was_rolled_back or (self._directory / _LEARNER_FLAG).exists()
+        if not must_rejoin and any(self._directory.glob("member/wal/*.wal")):
             self.guard.confirm_disk()
             async with self._serve_status():
                 if await self._restore_quorum() or await self._catch_up():
@@ -141,7 +145,7 @@ class MemberLauncher:
             self._require_free_space()
             _logger.warning("the data in %s is old or damaged", self._directory)
             await self._replace_member()
-        elif not was_rolled_back and await self._is_cluster_new():
+        elif not must_rejoin and await self._is_cluster_new():
             self._cluster_state = "new"
         else:
             # The others need not wait for a member that has nothing.
@@ -157,6 +161,8 @@ class MemberLauncher:
             try:
                 await self._rejoin_as_learner()
                 if await self._catch_up():
+                    (self._directory / _LEARNER_FLAG).unlink(missing_ok=True)
+                    sync_directory(self._directory)
                     return
                 await asyncio.sleep(retry_delay := 2 * retry_delay)
             except UnavailableError as error:
@@ -338,6 +344,7 @@ class MemberLauncher:
         if self._member_directory.exists():
             path = self._member_directory.rename(self._directory / f"replaced-{time.time_ns()}")
             _logger.warning("the former data is in %s, which can be deleted once the member has rejoined", path)
+        write_file(self._directory / _LEARNER_FLAG, b"")
         request = {"peerURLs": [self._peer_url], "isLearner": True}
         reply = await self._others.call("cluster/member/add", request, _MemberList)
         self._initial_cluster = {

@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
@@ -10,6 +11,7 @@ from costage.broker.admission import rounds
 from costage.broker.admission.space import MAX_OVERTAKE_COUNT
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec
+from costage.protocol.mover_api import MoverReport
 from costage.protocol.stage_api import StageFiles
 from costage.testbed.topology import Server, Site, Tape, Topology
 
@@ -95,3 +97,27 @@ def test_caches_do_not_fill_with_parts_of_datasets_that_need_nearly_all_of_them(
         model.submit_job(spec, generator.randint(2, 10) / (6 if files_per_task else 1), generator.choice("ab"))
     statuses = model.state.job_statuses
     model.advance_until(lambda: all(status.state == "completed" for status in statuses.values()), 300)
+
+
+@pytest.mark.parametrize("has_deferred_recall", [False, True])
+def test_first_job_wins_a_deadlock_despite_recalls_that_cannot_finish(create_model, has_deferred_recall, monkeypatch):
+    file_counts = {"a": 4, "a-cold": 4, "b": 4, "b-cold": 4, "offline": 1}
+    model = create_model(file_counts, sites=SITES, recall_window=86400)
+    model.run_job(("/data/a", "/data/b"), runtime=1)
+    if has_deferred_recall:
+        [file], handle_request = (
+            model.core.context.namespace.resolve_dataset(["/data/offline"]),
+            model.core.handle_request,
+        )
+
+        def defer_recall(now, identity, request):
+            if not isinstance(request, MoverReport):
+                return handle_request(now, identity, request)
+            reply = handle_request(now, identity, replace(request, deferral_messages={file.file_id: "offline"}))
+            return replace(reply, orders=tuple(order for order in reply.orders if order.file.file_id != file.file_id))
+
+        monkeypatch.setattr(model.core, "handle_request", defer_recall)
+        model.call(StageFiles((file.file_id,), "east"), Identity("demo"))
+    job_id, _ = (model.submit((f"/data/{name}", f"/data/{name}-cold")) for name in "ab")
+    complete_jobs(model, [job_id])
+    assert not has_deferred_recall or file.file_id in model.state.recalls

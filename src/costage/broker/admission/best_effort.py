@@ -215,7 +215,12 @@ class BestEffortStager:
             # The file waits in its spool rather than evict a queued job's data, while any job will release space.
             is_overdue = now > recall.requested_at + self._context.config.server_lost_timeout
             is_stuck = is_overdue and not self._context.state.job_plans
-            allowances = [UNNEEDED, *[RECALLABLE] * bool(index.pinned[file_id]), *[UNPINNED] * is_stuck]
+            # Only a full spool, which stops its drive, justifies the loss of a queued job's retained files.
+            is_blocking = is_stuck and any(
+                stall_time > self._context.config.server_lost_timeout and not self._tape.deferred_ids.get(mover)
+                for mover, stall_time in self._tape.stall_times.items()
+            )
+            allowances = [UNNEEDED, *[RECALLABLE] * bool(index.pinned[file_id] or is_stuck), *[UNPINNED] * is_blocking]
             for allowance, site in itertools.product(allowances, self._list_sites(now, recall.site)):
                 bit = index.site_bits[site]
                 # A damaged replica that cannot be replaced yet stays, and is no destination.

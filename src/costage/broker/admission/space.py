@@ -73,16 +73,22 @@ class SpacePlanner:
     def list_writable_sites(self, now: float) -> list[str]:
         return [site for site in self._index.site_bits if self.cache.is_site_writable(now, site)]
 
-    def _is_active(self, booking: Booking) -> bool:
+    def _is_active(self, booking: Booking, deferred_ids: list[int]) -> bool:
         if booking.started_at is not None and booking.held_worker_count:
             return True
-        return bool((booking.proposal.sources & self._index.get_filling(booking.proposal.job_input.file_ids)).any())
+        file_ids = booking.proposal.job_input.file_ids
+        filling_ids = file_ids[booking.proposal.sources & self._index.get_filling(file_ids) > 0]
+        return not np.isin(filling_ids, deferred_ids).all()
 
-    def measure_activity(self, now: float, get_oldest_plan_time: Callable[[], float]) -> None:
-        """`get_oldest_plan_time` gives a time since which every waiting job has been planned."""
+    def measure_activity(self, now: float, deferred_ids: list[int], get_oldest_plan_time: Callable[[], float]) -> None:
+        """A recall is no activity while it waits for cache space, or is among the tape service's `deferred_ids`.
+
+        `get_oldest_plan_time` gives a time since which every waiting job has been planned.
+        """
         is_waiting = self.claims or self._stager.count_pending_replicas()
-        self.is_active = bool(self._context.state.recalls.keys() - self._stager.buffered_ids) or any(
-            map(self._is_active, self._bookings.values())
+        recall_ids = np.array(list(self._context.state.recalls.keys() - deferred_ids), np.int64)
+        self.is_active = bool(self._index.incomplete[recall_ids].any()) or any(
+            self._is_active(booking, deferred_ids) for booking in self._bookings.values()
         )
         if self.is_active or not is_waiting:
             self.active_at, self._inactive_since = now, math.inf

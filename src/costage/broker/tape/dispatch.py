@@ -77,6 +77,7 @@ class RecallDispatcher:
             if not is_repeated:
                 self._take_back_orders(now, report)
             self._report_times[report.mover] = report.sent_at
+            tape.deferred_ids[report.mover] = set(report.deferral_messages)
             if report.drive_error:
                 tape.mounted_cartridges.pop(report.mover, None)
             else:

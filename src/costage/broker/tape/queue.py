@@ -93,6 +93,8 @@ class TapeQueue:
         """By mover, for the movers whose latest report showed a working drive."""
         self.latest_cartridges: dict[str, tuple[str, float]] = {}
         """By mover, the cartridge that it reads after all others, and since when. No other mover takes its recalls."""
+        self.deferred_ids: dict[str, set[int]] = {}
+        """By mover, the files that the tape service does not deliver at present."""
         self.queue_depth = 0
         """The file count that a mover must have on order, so that an external tape system can sort the requests."""
 
@@ -167,6 +169,9 @@ class TapeQueue:
                 queue.set_unread(file, True, recall.mover)
                 queue.file_counts[recall.mover] += 1
         return sorted(self._queues.values(), key=lambda queue: (queue.requested_at, -len(queue.files)))
+
+    def list_deferred_files(self) -> list[int]:
+        return [file_id for file_ids in self.deferred_ids.values() for file_id in file_ids]
 
     def get_drives(self, now: float) -> dict[str, str | None]:
         """Return the mounted cartridge of each mover that is reachable and has a working drive."""
