@@ -10,6 +10,7 @@ import costage
 from costage.model.errors import IntegrityError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.mover.scheduler import MAX_READ_COUNT
+from costage.protocol.admin_api import GetClusterStatus
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.cold_dataset import (
@@ -156,6 +157,28 @@ def test_unreachable_copy_delays_a_read_and_a_lost_one_is_recalled(testbed, data
         testbed.faults.restart_process(broker.name)
     testbed.run_function("west", read_files, [later_path])
     assert sorted(dataset.assert_causes_are_logged("copies_lost")) == paths
+
+
+def test_replica_that_was_sealed_without_one_server_survives_the_loss_of_another(testbed, dataset):
+    def list_spool_files():
+        return {path for mover in testbed.config.movers for path in Path(mover.data_directory).glob("spool/*.data")}
+
+    absent_names, erased_names = (
+        [f"server-{site}-{index}" for site in ("archive", "east", "west")] for index in (0, 1)
+    )
+    initial_files = list_spool_files()
+    for name in absent_names:
+        testbed.faults.kill_process(name)
+    testbed.run_function("west", read_files, dataset.paths[:1])
+    wait_until(lambda: not testbed.call_agent("east", GetClusterStatus()).pending_recall_count)
+    for name in erased_names:
+        testbed.faults.erase_disk(name)
+    for name in (*absent_names, *erased_names):
+        testbed.faults.restart_process(name)
+    testbed.wait_until_ready()
+    testbed.run_function("west", read_files, dataset.paths)
+    dataset.assert_one_recall()
+    wait_until(lambda: len({path.name for path in list_spool_files() - initial_files}) < len(dataset.paths))
 
 
 def test_time_that_no_broker_measured_does_not_shorten_a_recall_window(testbed, dataset):

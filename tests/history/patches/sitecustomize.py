@@ -26,14 +26,14 @@ def ignore_waits(wait_recorder):
 
 
 def discard_spool_at_restart(spool):
-    initialize = spool.Spool.__init__
+    initialize = spool.RecallSpool.__init__
 
     def initialize_empty(self, directory, *arguments):
         for path in directory.glob("*"):
             path.unlink()
         initialize(self, directory, *arguments)
 
-    spool.Spool.__init__ = initialize_empty
+    spool.RecallSpool.__init__ = initialize_empty
 
 
 def impose_read_timeout(reading):
