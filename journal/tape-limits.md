@@ -28,7 +28,7 @@ Neither choice gives wrong data. `admin recalls` lists both, and a job's retry c
 | L27: a restarted mover requests its files again | Its earlier requests keep their pins, so the library reads nothing twice. |
 | L27: the library evicts a pinned file | That destroys the only disk copy, outside costage. |
 
-## L33: a file that exceeds the spool
+## L33: a file that exceeds every spool
 
 Promise 5 concerns crashes and partitions. This is a configured limit: the file must be verified whole before any block is
 served, and waiting would not help. The recall fails before any tape read, with both sizes and the option's name.

@@ -408,3 +408,13 @@ def test_spool_file_outlasts_a_result_that_the_broker_did_not_accept(shell):
     shell.execute_commands(shell.scheduler.handle_orders(shell.now, shell.scheduler.build_report(shell.now), reply))
     shell.exchange_report([replace(order, destination=WEST)])
     assert [command.destination for command in shell.list_commands(messages.SendFile)] == [EAST, WEST]
+
+
+def test_mover_that_delivers_nothing_says_so_and_returns_a_reassigned_order(shell):
+    shell.exchange_report([order := create_order("A0")])
+    shell.run_drive(read_count=0)
+    shell.send_event(messages.ReadDeferred(order.file, "not mounted"))
+    assert not shell.exchange_report([order]).is_archive_unreachable
+    shell.now += CONFIG.server_lost_timeout + 1
+    assert shell.exchange_report([replace(order, is_reassigned=True)]).is_archive_unreachable
+    assert shell.exchange_report([]).returned_file_ids == (order.file.file_id,)

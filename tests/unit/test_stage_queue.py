@@ -91,6 +91,16 @@ def test_cancellation_keeps_the_files_that_the_library_has_read_since_the_latest
     assert not library.online
 
 
+def test_repeated_cancellation_keeps_the_files_that_the_library_has_read_meanwhile(library):
+    library.run_updates(FILES, 10)
+    library.is_refused = lambda action, *arguments: action == "release"
+    library.queue.cancel_files(FILES)
+    library.run_updates([], 5)
+    library.read_tape(read_paths := {file.path for file in FILES[:5]})
+    library.is_refused = lambda *call: False
+    assert library.run_updates([], 60) == library.online == read_paths and not library.pending
+
+
 def test_scheduler_reads_a_withdrawn_file_that_is_online_and_returns_the_others():
     config = SimpleNamespace(recall_window=RECALL_WINDOW, server_lost_timeout=30.0)
     scheduler = DriveScheduler(config, SimpleNamespace(name="mover-0", spool_capacity=100), queue_depth=10)
@@ -142,7 +152,8 @@ def test_broken_request_stops_no_file(library, actions):
     library.queue.cancel_files(FILES[:1])
     library.run_updates(FILES[1:], 10)
     library.read_tape()
-    assert library.run_updates(FILES[1:], 400) == PATHS - {FILES[0].path}
+    # The library has also read the cancelled file, which must be downloaded if a poll can show that.
+    assert library.run_updates(FILES[1:], 400) == (PATHS - {FILES[0].path} if "poll" in actions else PATHS)
     assert set(library.read_counts.values()) == {1}
 
 

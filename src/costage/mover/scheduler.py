@@ -105,6 +105,8 @@ class DriveScheduler:
         self._deferral_messages: dict[int, str] = {}
         """In the order of each file's latest deferral."""
         self._was_read_deferred = False
+        self._deferred_since = math.inf
+        """The time of the first deferral since a read last ended otherwise."""
         self._interruption_counts: dict[int, int] = {}
         """Of the files during whose reads the drive failed, in the order of the latest failure."""
         self._suspect_retry_time = -math.inf
@@ -150,6 +152,8 @@ class DriveScheduler:
             has_new_ledger=self._answered_at == -math.inf,
             first_sent_at=self._first_sent_at,
             queue_depth=self._queue_depth,
+            spool_capacity=self._mover.spool_capacity,
+            is_archive_unreachable=now > self._deferred_since + self._config.server_lost_timeout,
             deferral_messages={
                 self._orders[key].file.file_id: text
                 for key, text in self._deferral_messages.items()
@@ -172,6 +176,12 @@ class DriveScheduler:
         self._returned = {key: order for key, order in self._returned.items() if order.file.file_id not in returned_ids}
         if not self._queue_depth:
             self._return_withdrawn_orders(self._orders)
+        read_file = self._drive_command.entry.file if isinstance(self._drive_command, messages.ReadFile) else None
+        self._returned |= {
+            key: order
+            for key, order in self._orders.items()
+            if order.is_reassigned and order.file != read_file and self._needs_tape(order)
+        }
         commands: list[Command] = []
         for content_id, result in list(self._results.items()):
             if result in confirmed_results:
@@ -241,6 +251,7 @@ class DriveScheduler:
             self._deferral_messages.pop(event.file.content_id, None)
             self._interruption_counts.pop(event.file.content_id, None)
             self._was_read_deferred = isinstance(event, messages.ReadDeferred)
+            self._deferred_since = min(self._deferred_since, now) if self._was_read_deferred else math.inf
         if not isinstance(event, messages.ReadSucceeded | messages.SendSucceeded):
             self._sweep.clear()
         match event:

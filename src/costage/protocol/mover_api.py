@@ -18,6 +18,8 @@ class RecallOrder(msgspec.Struct, frozen=True):
     """A mover may have written the file to block servers just before it lost its spool, so no read may start yet."""
     is_withdrawn: bool = False
     """Nobody needs the file any more, so the mover returns the order unless it has begun to read it."""
+    is_reassigned: bool = False
+    """Another mover may be able to read the file, so this one returns the order between two attempts."""
 
 
 class RecallResult(msgspec.Struct, frozen=True):
@@ -65,6 +67,9 @@ class MoverReport(ChangeRequest[MoverOrders], frozen=True):
     """The `sent_at` of the process's first report, which identifies the process."""
     begun_file_ids: tuple[int, ...] | None = None
     """With `has_new_ledger`, the files whose reads had begun and were not delivered. None if it may lack some."""
+    spool_capacity: int | None = None
+    is_archive_unreachable: bool = False
+    """Every read has been deferred for `server_lost_timeout`."""
 
     def list_subjects(self) -> list[str]:
         return [f"mover {self.mover}"]

@@ -347,7 +347,7 @@ class StageQueue:
                 if entry.is_finished and (path not in self._latest or self._latest[path].is_stale)
             ]
             if paths or not request.files:
-                operations.append((request.release_fault, functools.partial(self._release_files, request, paths)))
+                operations.append((request.release_fault, functools.partial(self._release_files, request, paths, now)))
         try:
             self._run_operations(operations, is_retry=False)
             self._run_operations(operations, is_retry=True)
@@ -360,18 +360,28 @@ class StageQueue:
         is_overdue = fault.is_isolated and now > fault.started_at + self._options.stage_timeout
         return is_overdue and all(entry.is_finished for entry in request.files.values())
 
-    def _release_files(self, request: _Request, paths: list[str]) -> None:
+    def _release_files(self, request: _Request, paths: list[str], update_time: float) -> None:
         results = {path: request.files[path].result for path in paths}
-        if pending_paths := [path for path, result in results.items() if result is None]:
-            for file in self._service.cancel_files(request.request_id, pending_paths) or ():
-                if file.is_online and (path := re.sub("/+", "/", file.path)) in pending_paths:
+
+        def list_pending_paths() -> list[str]:
+            return [path for path, result in results.items() if result is None]
+
+        def record_online_files(files: list[StagedFile] | None) -> None:
+            for file in files or ():
+                if file.is_online and (path := re.sub("/+", "/", file.path)) in results and not results[path]:
                     entry = request.files[path]
                     entry.result = results[path] = file
                     if entry.is_cancelled and path not in self._latest:
-                        # The library read it between the poll and the cancellation.
+                        # The library has read it since the poll that decided its cancellation.
                         entry.is_finished = entry.is_stale = False
                         self._latest[path] = entry
                         del results[path]
+
+        has_cancellation = any(request.files[path].is_cancelled for path in list_pending_paths())
+        if has_cancellation and request.polled_at < update_time and not request.poll_fault.is_isolated:
+            record_online_files(self._service.poll_request(request.request_id, list_pending_paths()))
+        if pending_paths := list_pending_paths():
+            record_online_files(self._service.cancel_files(request.request_id, pending_paths))
         if online_paths := [path for path, result in results.items() if result and result.is_online]:
             self._service.release_files(request.request_id, online_paths)
         for path in results:

@@ -1,5 +1,6 @@
 """Changes of the catalog, and faults of movers and clocks, in the cluster model."""
 
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -218,6 +219,28 @@ def test_restart_with_a_whole_ledger_gives_a_cause_only_to_the_reads_that_had_be
     model.step()
     orders = send_report(model, has_new_ledger=True, begun_file_ids=(0,))
     assert {order.file.file_id: order.cause for order in orders} == {0: RecallCause.COPIES_LOST, 1: None}
+
+
+def test_recall_goes_to_a_mover_that_fits_the_file_and_reaches_the_archive(create_model):
+    def exchange_report(mover, **fields):
+        model.step()
+        orders = model.call(MoverReport(mover, sent_at=next(report_times), **fields)).orders
+        return [order.is_reassigned for order in orders]
+
+    model, report_times = create_model({"a": 1}, tape=Tape(drives=2)), itertools.count(10**10)
+    model.unreachable |= {"mover-0", "mover-1"}
+    model.advance(2)
+    model.call(StageFiles((0,), "east"), ADMIN)
+    assert exchange_report("mover-0", spool_capacity=1) == []
+    assert exchange_report("mover-1") == [False]
+    deferral = {"deferral_messages": {0: "not mounted"}}
+    assert exchange_report("mover-1", **deferral) == [False]
+    assert exchange_report("mover-1", **deferral, is_archive_unreachable=True) == [False]
+    assert exchange_report("mover-0", spool_capacity=10**12) == []
+    assert exchange_report("mover-1", **deferral, is_archive_unreachable=True) == [True]
+    assert exchange_report("mover-1", returned_file_ids=(0,)) == []
+    assert exchange_report("mover-0") == [False]
+    assert exchange_report("mover-0", **deferral, is_archive_unreachable=True) == [False]
 
 
 def test_cancellation_after_a_restart_of_the_mover_withdraws_the_order_and_keeps_its_cause(create_model):

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.staging import Stager
 from costage.broker.context import BrokerContext
+from costage.broker.tape.eligibility import MoverEligibility
 from costage.broker.tape.queue import CartridgeQueue, TapeQueue
 from costage.model.identity import Identity
 from costage.model.records import (
@@ -31,6 +32,7 @@ class RecallDispatcher:
     def __init__(self, context: BrokerContext, index: ReplicaColumns, tape: TapeQueue, stager: Stager) -> None:
         self._context, self._index, self._tape, self._stager = context, index, tape, stager
         self._recalls = context.state.recalls
+        self._eligibility = MoverEligibility(context, tape)
         self._report_times: dict[str, float] = {}
         """By mover, `sent_at` of its latest report."""
         self._process_ids: dict[str, float] = {}
@@ -78,6 +80,7 @@ class RecallDispatcher:
                 self._take_back_orders(now, report)
             self._report_times[report.mover] = report.sent_at
             tape.deferred_ids[report.mover] = set(report.deferral_messages)
+            self._eligibility.handle_report(now, report)
             if report.drive_error:
                 tape.mounted_cartridges.pop(report.mover, None)
             else:
@@ -91,7 +94,7 @@ class RecallDispatcher:
             for result in report.results
             if not any(replica.state is ReplicaState.SEALED for replica in files.list_replicas(result.file_id))
         )
-        return replace(self._list_orders(report.mover), unsealed_file_ids=unsealed_ids)
+        return replace(self._list_orders(now, report.mover), unsealed_file_ids=unsealed_ids)
 
     def _record_result(self, now: float, mover: str, result: RecallResult) -> None:
         context, recall = self._context, self._recalls.get(result.file_id)
@@ -158,8 +161,13 @@ class RecallDispatcher:
         drives = self._tape.get_drives(now)
         planned = {name: cartridge for name, (cartridge, _) in self._tape.latest_cartridges.items()}
         owners = {cartridge: name for name, cartridge in [*planned.items(), *drives.items()] if name in drives}
+        for queue in queues:
+            if queue.name in owners and not self._has_eligible_file(now, owners[queue.name], queue):
+                del owners[queue.name]
         owners |= {queue.name: name for queue in queues for name in queue.list_readers() if name in drives}
-        free_queues = [queue for queue in queues if queue.name not in owners and queue.file_counts[None]]
+        free_queues = [
+            queue for queue in queues if queue.name not in owners and self._has_eligible_file(now, mover, queue)
+        ]
         latest_cartridge, assigned_at = self._tape.latest_cartridges.setdefault(
             mover, (report.mounted_cartridge or "", now)
         )
@@ -176,7 +184,7 @@ class RecallDispatcher:
                 and queue.file_counts[None]
                 and not (is_overdue or blocks_overdue_cartridge)
             ):
-                self._assign_queue(mover, queue)
+                self._assign_queue(now, mover, queue)
         unread_count = sum(queue.file_counts[mover] for queue in queues) - len(report.spooled_file_ids)
         if free_queues and (
             max(unread_count, 0) < report.queue_depth
@@ -186,7 +194,7 @@ class RecallDispatcher:
             for queue in free_queues[: -(-len(free_queues) // len(drives))]:
                 unread_count += queue.file_counts[None]
                 self._tape.latest_cartridges[mover] = (queue.name, now)
-                self._assign_queue(mover, queue)
+                self._assign_queue(now, mover, queue)
                 if max(unread_count, 0) >= report.queue_depth:
                     break
 
@@ -204,9 +212,15 @@ class RecallDispatcher:
             if file_id not in spooled_ids and self._recalls[file_id].mover == report.mover
         )
 
-    def _assign_queue(self, mover: str, queue: CartridgeQueue) -> None:
+    def _has_eligible_file(self, now: float, mover: str, queue: CartridgeQueue) -> bool:
+        return queue.file_counts[None] > 0 and any(
+            self._recalls[file_id].mover is None and self._eligibility.is_eligible(now, mover, file)
+            for file_id, file in queue.files.items()
+        )
+
+    def _assign_queue(self, now: float, mover: str, queue: CartridgeQueue) -> None:
         recovered_at = self._context.state.recovered_at
-        for file_id in list(queue.files):
+        for file_id in [key for key, file in queue.files.items() if self._eligibility.is_eligible(now, mover, file)]:
             recall = self._recalls[file_id]
             if recall.mover is None and (recall.cause or file_id not in self._stager.withdrawn_ids):
                 # The state may lack an earlier recall, of which the recovery has then found no replica.
@@ -223,13 +237,15 @@ class RecallDispatcher:
         self._orders[recall.file_id] = order
         return order
 
-    def _list_orders(self, mover: str) -> MoverOrders:
+    def _list_orders(self, now: float, mover: str) -> MoverOrders:
         orders = []
         for queue in self._tape.list_queues():
             for file_id, file in queue.files.items() if queue.file_counts[mover] else ():
                 if (recall := self._recalls[file_id]).mover == mover:
                     order = self._orders.get(file_id)
                     order = order if order and order.file is file else self._build_order(recall, file)
+                    if self._eligibility.should_reassign(now, mover, file):
+                        order = replace(order, is_reassigned=True)
                     orders.append(replace(order, is_withdrawn=True) if file_id in self._stager.withdrawn_ids else order)
         layout_ids = sorted({order.destination.layout_id for order in orders if order.destination})
         state = self._context.state
