@@ -9,3 +9,6 @@
 **Fix.** A failed command is checked too, and an exclusion after an overwrite reruns all tasks.
 
 **Test.** `test_exclusion_reruns_the_tasks_whose_local_files_a_failed_task_has_removed`.
+
+**Open.** A retry learns of the overwrite from the job's reason code, which a cancellation or a loss replaces. Rerunning
+all tasks after every such end would repeat the local appends of correct jobs.

@@ -8,6 +8,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | |
+| R4-2 | A task destroys a finished task's local file. It then loses its supervisor, or is stopped in a job with `--output` or in a later attempt. `retry --exclude` of all its files completes the job. | `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` |
 
 ## Wrong answers
 
