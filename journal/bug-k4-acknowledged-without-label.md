@@ -18,3 +18,7 @@ lost output would stop every save. A name stays in the state while a server that
 
 **Cost.** A reply waits for the second fastest server. The rename of an unreachable output times out, although it takes
 effect. `WriteLabels` has a new reply, so brokers and block servers are upgraded together.
+
+**A regression**, which a model found by reading the fix: a save waited for the label of an unreachable output that had been renamed
+away from its path. A path now refers only to its latest output. The test is
+`test_save_does_not_wait_for_the_label_of_the_output_that_had_its_path`.

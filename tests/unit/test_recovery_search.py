@@ -523,3 +523,18 @@ def test_output_whose_cells_have_moved_since_the_backup_needs_no_copy(cluster):
     expected = cluster.state.files.list_replicas(output.file_id), dict(cluster.state.layouts)
     cluster.restore_backup(backup, has_present_state=True)
     assert (cluster.state.files.list_replicas(0), cluster.state.layouts) == expected and not cluster.state.recoveries
+
+
+async def test_save_does_not_wait_for_the_label_of_the_output_that_had_its_path(cluster):
+    cluster.call(cluster.write_upload("unreachable"))
+    cluster.disks.clear()
+    writer = labels.LabelWriter(cluster, cluster)
+    task = asyncio.create_task(writer.run_forever())
+    try:
+        cluster.call(RenameOutput(PATH, f"{PATH}.old", False))
+        cluster.call(commit := cluster.write_upload("new"))
+        await writer.wait_for_labels(commit)
+        assert writer.is_label_pending(cluster.state.outputs[f"{PATH}.old"])
+    finally:
+        task.cancel()
+        await asyncio.wait([task])

@@ -52,7 +52,7 @@ class _Progress:
 
     version: float = 0.0
     keys: set[str | int] = field(default_factory=set)
-    """The content id of the output, and each path that it has had since its last durable label."""
+    """The content id of the output, and its paths since its last durable label, until another output takes them."""
     holders: set[str] = field(default_factory=set)
     targets: set[str] = field(default_factory=set)
     is_durable: asyncio.Event = field(default_factory=asyncio.Event)
@@ -117,6 +117,8 @@ class LabelWriter:
         progress = self._progress.setdefault(item, _Progress())
         if isinstance(record, Output):
             progress.version, progress.holders = record.renamed_at, set()
+            for previous_holder in self._file_ids.pop(record.path, ()):
+                self._progress[previous_holder].keys.remove(record.path)
             for key in (record.path, record.content_id):
                 progress.keys.add(key)
                 self._file_ids[key].add(item)
