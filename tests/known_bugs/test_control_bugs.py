@@ -1,0 +1,43 @@
+"""Open faults of the control plane and the scheduler."""
+
+import psutil
+
+from benchmarks.goodput.workload import File
+from benchmarks.simulation.cluster_model import build_model_config
+from costage.testbed import Server, Site, Tape, Topology
+from tests.known_bugs.support import check_promise, mark_known_bug, read_output
+from tests.unit.scheduler.conftest import FILE_SIZE, CheckedModel
+from tests.unit.scheduler.test_retained_files import SITES
+
+
+@mark_known_bug("K52")
+def test_job_does_not_wait_for_the_recall_window_of_evicted_files():
+    files = [File(f"/data/{name}/{index}", FILE_SIZE, name, index) for name in "ab" for index in range(8)]
+    model = CheckedModel(build_model_config(Topology(sites=SITES, recall_window=86400)), files)
+    for name in "ab":
+        model.run_job(f"/data/{name}", runtime=1)
+    view = model.get_job(model.submit("/data/a"))
+    check_promise(view.reason_code != "recall_window", view.reason)
+
+
+@mark_known_bug("K2")
+def test_output_survives_the_loss_of_one_site_and_the_reversion_of_another(start_testbed):
+    sites = tuple(Site(name, servers=(Server(),)) for name in ("archive", "east", "west"))
+    testbed = start_testbed(Topology(sites=sites, tape=Tape(drives=1)))
+    faults, roles, path = testbed.faults, ("etcd", "agent", "broker"), "/outputs/demo/result"
+    command = psutil.Process(testbed.get_process("etcd-west").pid).cmdline()
+    for role in roles:
+        faults.snapshot_disk(f"{role}-west")
+    faults.partition_network("east")
+    testbed.run_command("west", ["costage", "put", "-", path], input="1", check=True, timeout=90)
+    for role in roles:
+        faults.kill_process(f"{role}-archive")
+        faults.roll_back_disk(f"{role}-west")
+    # A member that is reverted with its memory runs no launcher.
+    with testbed.start_command("etcd-west", command) as member:
+        try:
+            faults.restart_process("agent-west")
+            faults.heal_network()
+            check_promise(read_output(testbed, path) == (b"1", True), "the output is lost")
+        finally:
+            member.kill()
