@@ -7,4 +7,5 @@ Using the lock itself in `with` was not enough: `Condition.wait` releases it in 
 `Future.result` and `Thread.start` all use a condition. The read path now uses `client/interrupts.py`, which has no lock.
 `INTERRUPTED_READS` in `tests/cluster/test_client_processes.py` raises at each such point in turn.
 
-A save above 1 MiB still waits through `concurrent.futures`. No failure has been seen there.
+A save above 1 MiB waited through `concurrent.futures`, whose leaked lock would block the I/O thread. It now waits in the same way
+as a read; `INTERRUPTED_SAVES` tests it.

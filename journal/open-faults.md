@@ -14,7 +14,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| clients 5 | A Python program with an output open on the mount dies of an exception, `sys.exit(3)` or SIGINT. The partial output is complete. | `test_failed_python_program_leaves_its_open_output_incomplete` |
+| clients 5 | A Python program with an output open on the mount calls `sys.exit(3)` in the function that has the file, or fails in a job, with SIGINT ignored, or on Linux before 6.15. The partial output is complete. | `test_failed_python_program_leaves_its_open_output_incomplete` |
 | clients 11 | Outside a job, a shell's wildcard on the mount matches no alias of an unfinished job, as in `[12]/?/x`. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
 | L9 | A program under `reserve()`, or behind a proxy, skips an HTTPS request that reached no gateway. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | |
 | K15 | A worker of `reserve()` fails, and has never reached the agent of the reservation's site, or that agent restarts or is lost. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |

@@ -1,6 +1,7 @@
 """A client call that returns has done all of its work, once."""
 
 import gc
+import gzip
 import os
 import pickle
 import resource
@@ -122,6 +123,39 @@ def test_commands_transfer_every_byte_through_non_blocking_pipes(testbed, path):
         return cat.wait(60), read_output(f"{path}.copy") == content
 
     assert testbed.run_function("east", copy_output) == (0, True)
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+def test_wrapped_text_file_is_saved_exactly_if_it_is_closed(testbed, path):
+    def write_files():
+        file = fsspec.open(f"costage://{path}", "wt", compression="gzip").open()
+        file.write("whole")
+        file.close()
+        for cache in ("simplecache", "filecache"):
+            with pytest.warns(RuntimeWarning, match="was not closed"):
+                fsspec.open(f"{cache}::costage://{path}", "wt").open().write("part")
+                gc.collect()
+        with pytest.raises(FileExistsError), fsspec.open(f"simplecache::costage://{path}", "xb") as file:
+            file.write(b"other")
+        assert gzip.decompress(read_output(path)) == b"whole"
+
+    testbed.run_function("east", write_files)
+
+
+def test_recursive_transfer_of_a_list_skips_no_source(testbed, path, tmp_path):
+    def transfer_files():
+        filesystem, local_path = fsspec.filesystem("costage"), str(tmp_path / "local")
+        save_output(f"{path}/a/sub/file", b"1")
+        with pytest.raises(IsADirectoryError):
+            filesystem.mv([f"{path}/a"], [f"{path}/b"])
+        steps = {"mv": f"{path}/b", "copy": f"{path}/c", "get": local_path, "put": f"{path}/d"}
+        for source, (method, target) in zip([f"{path}/a", *steps.values()], steps.items(), strict=False):
+            with pytest.raises(FileNotFoundError):
+                getattr(filesystem, method)([source, f"{source}.missing"], f"{target}/", recursive=True)
+            getattr(filesystem, method)([source], [target], recursive=True)
+        assert filesystem.find(path) == [f"{path}/{name}/sub/file" for name in "bcd"]
+
+    testbed.run_function("east", transfer_files)
 
 
 def test_glob_is_refused_by_a_failed_job_without_a_match(testbed, path, tmp_path):

@@ -43,28 +43,40 @@ sys.exit(child.exitcode != 0)
 """
 
 # Raises in turn at each return from a C function in `threading`, where the interpreter also runs signal handlers.
-INTERRUPTED_READS = """
+INTERRUPT_LOOP = """
 import costage, faulthandler, sys
-def read_file(interrupt_index):
+def run_transfer(interrupt_index):
     def interrupt_call(frame, event, argument):
         nonlocal interrupt_index
         if event == "c_return" and frame.f_code.co_name in ("__enter__", "_release_save"):
-            if frame.f_globals["__name__"] == "threading" and (interrupt_index := interrupt_index - 1) == 0:
+            is_lock_call = frame.f_globals["__name__"] in ("threading", "concurrent.futures._base")
+            if is_lock_call and (interrupt_index := interrupt_index - 1) == 0:
                 raise KeyboardInterrupt
     sys.setprofile(interrupt_call)
     try:
-        with costage.open("/data/file") as file:
-            return sum(map(len, iter(lambda: file.read(2**20), b"")))
+        return transfer_file()
     except KeyboardInterrupt:
         return None
     finally:
         sys.setprofile(None)
-assert read_file(0) == 20_000_000
+assert run_transfer(0) == expected_size
 faulthandler.dump_traceback_later(90, exit=True)
 for index in range(1, 6):
-    read_file(index)
-    assert read_file(0) == 20_000_000
+    run_transfer(index)
+    assert run_transfer(0) == expected_size
 """
+INTERRUPTED_READS = f"""
+expected_size = 20_000_000
+def transfer_file():
+    with costage.open("/data/file") as file:
+        return sum(map(len, iter(lambda: file.read(2**20), b"")))
+{INTERRUPT_LOOP}"""
+INTERRUPTED_SAVES = f"""
+expected_size = 2_000_000
+def transfer_file():
+    with costage.open("/outputs/demo/interrupted", "wb") as file:
+        return file.write(bytes(expected_size))
+{INTERRUPT_LOOP}"""
 
 
 @pytest.fixture(scope="module")
@@ -78,7 +90,9 @@ def archive_file(testbed):
 
 
 @pytest.mark.parametrize(
-    "program", [FORK_AFTER_SAVE, FORK_DURING_IMPORT, INTERRUPTED_READS], ids=["save", "import", "interrupt"]
+    "program",
+    [FORK_AFTER_SAVE, FORK_DURING_IMPORT, INTERRUPTED_READS, INTERRUPTED_SAVES],
+    ids=["save", "import", "interrupt", "interrupted save"],
 )
 def test_process_works_after_a_fork_or_an_interrupt(testbed, program):
     result = testbed.run_command("east", [sys.executable, "-c", program], timeout=150)

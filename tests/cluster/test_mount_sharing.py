@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 import costage
+from costage.access.mount.exit_status import CAN_READ_EXIT_STATUS
 from costage.model.segments import ArchiveFile
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.testbed import wait_until
@@ -172,6 +173,19 @@ def test_redirection_follows_the_status_of_a_program_that_only_inherits_it(run_s
         assert read_version(path)[1] == is_complete
 
 
+@pytest.mark.skipif(not CAN_READ_EXIT_STATUS, reason="needs Linux 6.15")
+@pytest.mark.parametrize("mode", ["w", "a"])
+@pytest.mark.parametrize("ending", ["1 / 0", "sys.exit(3)", "raise KeyboardInterrupt", "pass"])
+def test_exit_status_of_python_decides_whether_its_unclosed_output_is_complete(run_scenario, ending, mode):
+    program = f"import sys; file = open(sys.argv[1], {mode!r}); file.write('row'); {ending}"
+
+    @run_scenario
+    def run_program(path, mounted):
+        signal.signal(signal.SIGINT, signal.SIG_DFL)  # A shell's background command inherits SIG_IGN.
+        subprocess.run([sys.executable, "-c", program, mounted], capture_output=True)
+        assert read_version(path) == (b"old" * (mode == "a") + b"row", ending == "pass")
+
+
 def test_killed_child_does_not_fail_a_parent_that_writes_afterwards(run_scenario):
     program = """if True:
         import os, sys
@@ -318,6 +332,15 @@ def test_copy_of_a_local_file_with_the_sticky_bit_is_incomplete(run_scenario, tm
     def copy_file(path, mounted):
         subprocess.run(["sh", "-ec", command, mounted, path], cwd=tmp_path, check=True)
         assert read_version(path)[1] == is_complete
+
+
+def test_copy_of_a_jobs_incomplete_input_is_incomplete(run_scenario, tmp_path):
+    @run_scenario
+    def run_job(path, mounted):
+        mounted.chmod(0o1644)
+        command = ["sh", "-c", f"cp {{file}} $COSTAGE_MOUNT{path}.copy"]
+        job = costage.Client().submit(path, command, site="east", directory=tmp_path, allow_incomplete=True)
+        assert (job.wait(90).state, read_version(f"{path}.copy")) == ("completed", (b"old", False))
 
 
 def test_handled_signal_does_not_fail_a_lookup(testbed, mounts):

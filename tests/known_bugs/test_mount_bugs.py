@@ -35,10 +35,9 @@ def run_job_pair(testbed, directory, failing_script):
 
 
 @mark_known_bug("clients 5")
-@pytest.mark.parametrize("ending", ["1 / 0", "sys.exit(3)"], ids=["exception", "exit"])
-def test_failed_python_program_leaves_its_open_output_incomplete(testbed, mounts, tmp_path, ending):
+def test_failed_python_program_leaves_its_open_output_incomplete(testbed, mounts, tmp_path):
     path = f"/outputs/demo/{tmp_path.name}"
-    program = f"import sys; file = open(sys.argv[1], 'w'); file.write('row 1'); file.flush(); {ending}"
+    program = "import sys\ndef main(): file = open(sys.argv[1], 'w'); file.write('row 1'); sys.exit(3)\nmain()"
     assert testbed.run_command("east", [sys.executable, "-c", program, f"{mounts[0]}{path}"]).returncode
     content, is_complete = read_output(testbed, path)
     check_promise(not is_complete, f"the partial content {content!r} is complete")

@@ -6,11 +6,11 @@ SCRIPT = """
 import asyncio, atexit, ctypes
 
 atexit.register(lambda: print(run_coroutine(asyncio.sleep(0, "served"))))
-from costage.client.io_thread import run_coroutine, submit_coroutine
+from costage.client.io_thread import get_io_loop, run_coroutine
 
 libc = ctypes.CDLL(None)
 getattr(libc, "__cxa_atexit")(libc.usleep, ctypes.c_void_p(1_000_000), None)
-submit_coroutine(asyncio.sleep(0.7))
+asyncio.run_coroutine_threadsafe(asyncio.sleep(0.7), get_io_loop())
 """
 
 

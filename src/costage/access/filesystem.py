@@ -3,13 +3,13 @@
 import contextlib
 import fnmatch
 import glob
-import io
+import itertools
 import os
 import posixpath
 import re
 import warnings
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -17,12 +17,16 @@ from typing import Any, NamedTuple
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
-from fsspec.compression import compr
-from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
 from costage.access.entries import get_modification_time
+from costage.access.fsspec_wrappers import (
+    discard_unclosed_file,
+    find_committing_file,
+    refuse_interrupted_commit,
+    wrap_codecs,
+)
 from costage.client.client import Client
 from costage.client.copying import Copy, copy_file, describe_incomplete_output, download_file, request_recalls
 from costage.client.reservation_monitor import refuse_read
@@ -34,8 +38,7 @@ from costage.client.transfers import (
     map_in_threads,
     run_transfers,
 )
-from costage.client.write.close_context import find_calling_frame, find_unwinding_error
-from costage.client.write.output import OutputFile, upload_file
+from costage.client.write.output import upload_file
 from costage.model.errors import (
     AccessDeniedError,
     ConflictError,
@@ -75,35 +78,6 @@ class _GlobSearch(NamedTuple):
         return ListDirectory(
             directory, name_prefix=name_prefix, file_pattern=components[-1] * bool(components[-1].strip("*"))
         )
-
-
-class _CompressedOutput(io.BufferedIOBase):
-    """fsspec's compressors do not close the file that they wrap, and only its `close` saves an output."""
-
-    def __init__(self, file: OutputFile, compressor: Any) -> None:
-        self._file, self._compressor, self.name = file, compressor, file.name
-
-    def writable(self) -> bool:
-        return True
-
-    def write(self, data: Any) -> int:
-        return int(self._compressor.write(data))
-
-    def tell(self) -> int:
-        return int(self._compressor.tell())
-
-    def close(self) -> None:
-        self._compressor.close()
-        self._file.close()
-        super().close()
-
-    def _dealloc_warn(self, source: object) -> None:
-        self._file._dealloc_warn(source)
-        with contextlib.suppress(ValueError):  # The discarded file refuses the compressor's last bytes.
-            self._compressor.close()
-
-    def __del__(self) -> None:
-        self._dealloc_warn(self)
 
 
 def _convert_entry(entry: Entry) -> dict[str, Any]:
@@ -153,6 +127,34 @@ def _resolve_target(
     return source, target
 
 
+def _expand_source_list(
+    filesystem: AbstractFileSystem, sources: Any, targets: Any, maxdepth: int | None, *, ignore_missing: bool = False
+) -> tuple[Any, Any]:
+    """Prepare a recursive transfer. fsspec skips a list's missing names, and its directories if `targets` is a list."""
+
+    def is_directory(name: str) -> bool:
+        is_optional = ignore_missing or (glob.has_magic(name) and not isinstance(targets, list))
+        with contextlib.suppress(*(FileNotFoundError, AccessDeniedError) if is_optional else ()):
+            return bool(filesystem.info(name)["type"] == "directory")
+        return False
+
+    if not isinstance(sources, list):
+        return sources, targets
+    names = list(map(filesystem._strip_protocol, sources))
+    directories = set(itertools.compress(names, map_in_threads(is_directory, names)))
+    if not isinstance(targets, list):
+        return sources, targets
+    # The caller has selected the content of a directory whose children are listed too.
+    directories.difference_update(map(posixpath.dirname, names))
+    pairs = []
+    for name, target in zip(names, map(os.fspath, targets), strict=True):
+        if name in directories:
+            pairs += [(path, target.rstrip("/") + path.removeprefix(name)) for path in filesystem.find(name, maxdepth)]
+        else:
+            pairs.append((name, target))
+    return [source for source, _ in pairs], [target for _, target in pairs]
+
+
 def _transfer_files(
     transfer_file: Callable[..., None], pairs: _Pairs, callback: Callback, cancel_timeout: float
 ) -> None:
@@ -169,14 +171,6 @@ def _transfer_files(
     thread_count = PARALLEL_TRANSFER_COUNT if len(pairs) == len({target for _, target in pairs}) else 1
     transfers = [partial(transfer_pair, *pair) for pair in pairs]
     run_transfers(transfers, thread_count, lambda file_count, _: callback.absolute_update(file_count), cancel_timeout)
-
-
-def _refuse_interrupted_commit(local_paths: Iterable[str]) -> None:
-    """`simplecache::` and `filecache::` upload their copies also when an exception has ended the `with` block."""
-    if (error := find_unwinding_error()) and find_calling_frame("LocalTempFile.commit", ".commit_many"):
-        for path in local_paths:
-            Path(path).unlink(missing_ok=True)  # The cache would serve the partial content to readers.
-        raise error
 
 
 def _check_collisions(moves: _Pairs) -> None:
@@ -264,25 +258,12 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         except PathNotFoundError:
             return None
 
-    def open(
-        self,
-        path: Any,
-        mode: str = "rb",
-        block_size: int | None = None,
-        cache_options: Any = None,
-        compression: str | None = None,
-        **options: Any,
-    ) -> Any:
-        if "b" not in mode or "r" in mode or not (name := get_compression(self._strip_protocol(path), compression)):
-            return super().open(path, mode, block_size, cache_options, compression, **options)
-        file = super().open(path, mode, block_size, cache_options, **options)
-        return _CompressedOutput(file, compr[name](file, mode=mode[0]))
-
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if mode != "rb":
             if not autocommit:
                 raise UsageError(f"{path}: transactions are not supported: each output is saved when it is closed")
             self.invalidate_cache(path)
+            wrap_codecs()
         return self._client.open(self._strip_protocol(path), mode, timeout=self._wait_timeout)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
@@ -414,6 +395,8 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> None:
         pairs: _Pairs = []
         filesystem = self._copy_allowing_incomplete() if allow_incomplete else self
+        if recursive:
+            rpath, lpath = _expand_source_list(filesystem, rpath, lpath, maxdepth)
         AbstractFileSystem.get(
             filesystem,
             *_resolve_target(self, rpath, LocalFileSystem(), lpath),
@@ -434,7 +417,15 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        _refuse_interrupted_commit(lpath)
+        refuse_interrupted_commit(lpath)
+        if cached_file := find_committing_file():
+            if discard_unclosed_file(cached_file):
+                self._client.session.fail_task(f"{cached_file.path} was not closed, so it was not saved")
+                return
+            if "x" in cached_file.mode:
+                options["mode"] = "create"
+        if recursive:
+            lpath, rpath = _expand_source_list(LocalFileSystem(), lpath, rpath, maxdepth)
         lpath, rpath = _resolve_target(local := LocalFileSystem(), lpath, self, rpath)
 
         def escape_name(path: Any) -> Any:
@@ -454,8 +445,19 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise UsageError(f"cannot save {path}: it is a link to a directory; put that directory itself")
         _transfer_files(partial(self.put_file, **options), pairs, callback, UPLOAD_CANCEL_TIMEOUT)
 
-    def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
-        super().copy(*_resolve_target(self, path1, self, path2), *arguments, **options)
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        """Unlike fsspec's default, a recursive copy ignores a missing source only with `on_error="ignore"`."""
+        if recursive:
+            path1, path2 = _expand_source_list(self, path1, path2, maxdepth, ignore_missing=on_error == "ignore")
+        super().copy(*_resolve_target(self, path1, self, path2), recursive, maxdepth, on_error or "raise", **options)
 
     def get_file(self, rpath: str, lpath: Any = None, callback: Callback = DEFAULT_CALLBACK, **options: Any) -> None:
         if "pairs" in options:
@@ -523,6 +525,10 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 path1, path2 = [source], [target]
         moves: _Pairs = []
         self.copy(path1, path2, recursive, maxdepth, on_error="raise", pairs=moves)
+        if isinstance(path1, list) and isinstance(path2, list) and not recursive:
+            sources = set(self._strip_protocol(path1))
+            if directories := sources.difference(dict(moves), map(posixpath.dirname, sources)):
+                raise PathIsDirectoryError(f"{min(directories)} is a directory: pass recursive=True to move its files")
         _check_collisions(moves)
         for source, target in moves:
             self.invalidate_cache(target)

@@ -105,6 +105,7 @@ class LookupService:
         await self._synchronize_state(any(map(is_output_path, paths)))
         for path in filter(is_output_path, paths):
             self._namespace.pending_names.check_path(path)
+            self._namespace.require_exit_status(self._namespace.get_output(path))
         return read()
 
     async def _add_shared_paths(self, identity: Identity, paths: list[str]) -> Identity:

@@ -2,7 +2,6 @@
 
 import asyncio
 import atexit
-import concurrent.futures
 import os
 import threading
 from collections.abc import Coroutine
@@ -49,10 +48,6 @@ def get_io_loop() -> asyncio.AbstractEventLoop:
         else:
             loop.close()
     return _loops[process_id]
-
-
-def submit_coroutine(coroutine: Coroutine[Any, Any, _ResultT]) -> concurrent.futures.Future[_ResultT]:
-    return asyncio.run_coroutine_threadsafe(coroutine, get_io_loop())
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, _ResultT]) -> _ResultT:

@@ -204,6 +204,8 @@ class OpenWriters(msgspec.Struct, frozen=True):
     ids: tuple[int, ...]
     accepts_appends: bool = False
     """The version holds a finished write, and is incomplete only because appenders have the output open."""
+    awaits_exit_status: bool = False
+    """The writer is exiting. Its mount is about to save the final version, for which readers wait."""
 
 
 class TaskRuns(msgspec.Struct, frozen=True, array_like=True):

@@ -49,6 +49,8 @@ MAX_SEARCHED_FILE_COUNT = 100_000
 """Bounds the time for which one page of a listing with a `file_pattern` blocks an agent to about 50 ms."""
 MAX_UNFINISHED_RESULT_COUNT = 32
 _UNSUCCESSFUL_STATES = [state for state in JobState if state.is_final and state is not JobState.COMPLETED]
+_EXIT_STATUS_TIMEOUT = 20.0
+"""Ends the readers' wait for a final version if its mount has failed."""
 _MAX_FILE_PATTERN_LENGTH = 256
 _MAX_BATCH_LENGTH = 4096
 
@@ -214,6 +216,13 @@ class Namespace:
         self.require_segments(SegmentKind.OUTPUTS)
         return next(iter(self.catalog.find_outputs([path])), None)
 
+    def require_exit_status(self, output: Output | None) -> None:
+        is_waiting = output and output.open_writers and output.open_writers.awaits_exit_status
+        if output and is_waiting and self._state.time < output.saved_at + _EXIT_STATUS_TIMEOUT:
+            raise UnavailableError(
+                f"{output.path}: its writer is exiting, and its status decides whether it is complete"
+            )
+
     def _find_file(self, path: str) -> File | None:
         if is_output_path(path):
             return self.get_output(path)
@@ -308,6 +317,7 @@ class Namespace:
                 is_on_tape=True,
                 content_id=child.content_id,
             )
+        self.require_exit_status(child)
         return Entry(
             child.path,
             size=child.size,
@@ -393,6 +403,7 @@ class Namespace:
                         raise IntegrityError(describe_lost_output(file.path))
                     if isinstance(file, Output) and not allow_incomplete:
                         if not file.is_complete:
+                            self.require_exit_status(file)
                             raise build_incomplete_error(file.path)
                         if file.path not in patterns:
                             self._require_finished_job(file, pattern, identity)

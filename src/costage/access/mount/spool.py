@@ -1,26 +1,31 @@
 """The local copy of an output that is open for writing on the mount."""
 
 import errno
+import logging
 import os
 import shutil
 import tempfile
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
+from costage.access.mount.exit_status import CAN_READ_EXIT_STATUS, wait_for_exit_status
 from costage.access.mount.writers import CloseAction, Writers
 from costage.client.read.file import InputFile
 from costage.client.session import Session
 from costage.client.worker_share import current_worker
 from costage.client.write.updates import UpdateUploader
-from costage.model.errors import VersionConflictError
+from costage.model.errors import CostageError, VersionConflictError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
+from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
 from costage.protocol.unfinished_outputs import mark_output, unmark_output
 from costage.protocol.user_api import ABSENT_CONTENT_ID, RenameOutput
 
 _RECENT_SAVE_COUNT = 16
+
+_logger = logging.getLogger(__name__)
 
 
 class OutputSpool:
@@ -204,10 +209,13 @@ class OutputSpool:
         if self.is_discarded:
             raise OSError(errno.EIO, f"{self._uploader.path}: an earlier write failed, or its writer was killed")
 
-    def _save_version(self, *, is_complete: bool, accepts_appends: bool = False) -> None:
+    def _save_version(
+        self, *, is_complete: bool, accepts_appends: bool = False, awaits_exit_status: bool = False
+    ) -> None:
         if not self.is_unlinked:
             current_worker.set(self._worker_id)  # A refused save fails that worker's task.
             self._uploader.accepts_appends = accepts_appends
+            self._uploader.awaits_exit_status = awaits_exit_status
             self._on_save(output := self._uploader.save_file(self._file.fileno(), is_complete=is_complete))
             self._saved_content_ids.append(output.content_id)
             # A replacement or an update has ended, so later changes derive from its result.
@@ -238,10 +246,45 @@ class OutputSpool:
                 with self._lock, self._discard_on_error():
                     if self.is_unfinished:
                         is_copy = self._is_marked_incomplete or self.get_size() in self.incomplete_source_sizes
-                        self._save_version(is_complete=action is CloseAction.COMPLETE and not is_copy)
+                        if action is CloseAction.COMPLETE and not is_copy:
+                            self._complete_output(thread_id)
+                        else:
+                            self._save_version(is_complete=False)
                         self.is_unfinished = self._is_locked_update = self._is_marked_incomplete = False
                         if action is CloseAction.COMPLETE and is_copy:
                             unmark_output(self._uploader.path, self._uploader.marker_index)
+
+    def _complete_output(self, thread_id: int) -> None:
+        # In a job, the exit status fails the task.
+        may_wait = CAN_READ_EXIT_STATUS and self._session.job_id is None and INCIDENT_FILE_VARIABLE not in os.environ
+        if may_wait and not self.is_unlinked and (process_id := self.writers.find_finalizing_interpreter(thread_id)):
+            with ExitStack() as stack:
+                stack.callback(os.close, descriptor := os.pidfd_open(process_id))
+                is_append = self.get_append_base() is not None
+                self._save_version(is_complete=False, accepts_appends=is_append, awaits_exit_status=True)
+                if not self.has_diverged:
+                    arguments = process_id, descriptor, self._saved_content_ids[-1]
+                    # An unmount waits for this thread.
+                    threading.Thread(target=self._save_after_exit, args=arguments, daemon=False).start()
+                    stack.pop_all()
+                    return
+        self._save_version(is_complete=True)
+
+    def _save_after_exit(self, process_id: int, process_descriptor: int, content_id: int) -> None:
+        exit_status = wait_for_exit_status(process_id, process_descriptor)
+        os.close(process_descriptor)
+        with self._lock:
+            if self.is_unfinished or self._saved_content_ids[-1] != content_id:
+                return  # Another writer has continued the content.
+            self._uploader.set_base(content_id, self.get_size())
+            self._uploader.is_append_only = False
+            self._uploader.record_change()
+            try:
+                self._save_version(is_complete=not exit_status)
+            except CostageError as error:
+                self.is_discarded = True
+                if not isinstance(error, VersionConflictError):
+                    _logger.error("costage: %s stays incomplete: %s", self._uploader.path, error)
 
     @contextmanager
     def change_name(self, new_path: str | None) -> Iterator[None]:

@@ -64,7 +64,11 @@ class Tree:
             request = LocateFiles(paths[start : start + MAX_LOCATE_PATH_COUNT], self._client.session.site)
             for file in run_query(self._client.session, request, paths[start]).files:
                 self._input_entries[file.path] = Entry(
-                    file.path, size=file.location.size, checksum=file.checksum, content_id=file.location.content_id
+                    file.path,
+                    size=file.location.size,
+                    checksum=file.checksum,
+                    is_complete=file.is_complete,
+                    content_id=file.location.content_id,
                 )
         for directory in set(map(posixpath.dirname, paths)):
             while directory not in self._input_entries:

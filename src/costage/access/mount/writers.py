@@ -8,6 +8,7 @@ import enum
 import os
 import threading
 
+from costage.access.mount.exit_status import is_python_with_default_sigint, is_python_with_sigint_handler
 from costage.access.mount.processes import find_write_descriptors, get_exit_status, get_process_id, list_ancestors
 from costage.model.processes import get_program_name
 
@@ -38,6 +39,7 @@ class Writers:
         self._opener_ids: set[int] = set()
         self._writer_ids: dict[int, int] = {}
         """The process id of each thread that has written."""
+        self._python_ids: set[int] = set()
         self._is_redirection = False
         self._has_failed = False
         self._truncator_ids: set[int] = set()
@@ -53,8 +55,16 @@ class Writers:
                 self._reset_history()
             self._opener_ids.add(process_id := get_process_id(thread_id))
             self._holder_ids.add(process_id)
+            if is_python_with_sigint_handler(process_id):
+                self._python_ids.add(process_id)
             if flags & os.O_TRUNC:
                 self._truncator_ids.add(process_id)
+
+    def find_finalizing_interpreter(self, thread_id: int) -> int | None:
+        """Return the thread's process id if it is a Python opener that closes its files on its way to an exit."""
+        if not self._python_ids or (process_id := get_process_id(thread_id)) not in self._python_ids:
+            return None
+        return process_id if is_python_with_default_sigint(process_id) and get_exit_status(thread_id) is None else None
 
     def has_written(self, thread_id: int) -> bool:
         return thread_id in self._writer_ids

@@ -35,6 +35,7 @@ class UpdateUploader(Uploader):
     """How much of the local file is saved, and how much is if the pending commit succeeds."""
     accepts_appends = False
     """Whether other writers may append to the incomplete versions that this one saves."""
+    awaits_exit_status = False
     has_diverged = False
     """The output has bytes that the local file lacks."""
     was_read = False
@@ -139,7 +140,9 @@ class UpdateUploader(Uploader):
         other_ids = set(writers.ids if writers else ()) - self._own_ids
         is_accepted_by_others = not (writers and other_ids) or writers.accepts_appends
         ids = other_ids if is_complete else other_ids | self._own_ids
-        self._open_writers = OpenWriters(tuple(ids), is_accepted_by_others and (is_complete or self.accepts_appends))
+        accepts_appends = is_accepted_by_others and (is_complete or self.accepts_appends)
+        # A writer that has diverged reads its own version for the next save, and must not wait for itself.
+        self._open_writers = OpenWriters(tuple(ids), accepts_appends, self.awaits_exit_status and not self.has_diverged)
         return super()._save_content(descriptor, not ids)
 
     def _record_commit(self, output: Output) -> None:

@@ -1,6 +1,6 @@
 """Saves a local file as an output: write and fsync at two sites, then commit the name."""
 
-import concurrent.futures
+import asyncio
 import contextlib
 import contextvars
 import logging
@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from costage.client.io_thread import get_io_loop, submit_coroutine
+from costage.client.io_thread import get_io_loop, run_coroutine
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, REFUSAL_ERRORS, Session, current_caller_check
 from costage.client.worker_share import get_task_index, get_worker_id
 from costage.client.write.pools import get_pool
@@ -276,40 +276,46 @@ class Uploader:
 
     def _write_replicas(self, request: OpenUpload, source: _Source) -> tuple[ReplicaLocation, ...]:
         renewal_interval = min(_RENEWAL_INTERVAL, self._session.config.upload_timeout / 4)
-        writes: dict[ReplicaLocation, concurrent.futures.Future[None]] = {}
+        writes: dict[ReplicaLocation, asyncio.Task[None]] = {}
         failed_sites: set[str] = set()
+
+        # Only the I/O loop uses `writes`: a KeyboardInterrupt can leak the lock of a `concurrent.futures.Future`.
+        def cancel_writes(kept_replicas: tuple[ReplicaLocation, ...] = ()) -> None:
+            for replica in writes.keys() - kept_replicas:
+                writes.pop(replica).cancel()
+
+        async def wait_for_writes(ticket: UploadTicket) -> tuple[bool, dict[ReplicaLocation, BaseException]]:
+            """Return whether a write is pending, and the errors of the failed ones."""
+            get_pool(self._session, ticket.capability)
+            cancel_writes(ticket.location.replicas)
+            for replica in set(ticket.location.replicas) - writes.keys():
+                writes[replica] = asyncio.create_task(self._write_replica(ticket, replica, source))
+            timeout = max(0, min(renewal_interval, self._get_remaining_time()))
+            done, pending = await asyncio.wait(writes.values(), timeout=timeout, return_when=asyncio.FIRST_EXCEPTION)
+            errors = {key: error for key, write in writes.items() if write in done and (error := write.exception())}
+            for replica in errors:
+                del writes[replica]
+            return bool(pending), errors
+
         try:
             while True:
                 ticket = self._open_upload(request, failed_sites)
                 request = replace(request, reservation=replace(request.reservation, is_renewal=True))
                 replicas = ticket.location.replicas
-                get_io_loop().call_soon_threadsafe(get_pool, self._session, ticket.capability)
-                for replica in writes.keys() - replicas:
-                    writes.pop(replica).cancel()
-                for replica in set(replicas) - writes.keys():
-                    writes[replica] = submit_coroutine(self._write_replica(ticket, replica, source))
-                wait_time = max(0, min(renewal_interval, self._get_remaining_time()))
-                done, pending = concurrent.futures.wait(writes.values(), wait_time, concurrent.futures.FIRST_EXCEPTION)
-                errors = {
-                    replica: error
-                    for replica, write in writes.items()
-                    if write in done and (error := write.exception())
-                }
-                if not pending and not errors:
+                is_pending, errors = run_coroutine(wait_for_writes(ticket))
+                if not is_pending and not errors:
                     return replicas
                 for replica, error in errors.items():
                     if not isinstance(error, UnavailableError):
                         raise error
                     self._check_deadline(error)
                     failed_sites.add(replica.site)
-                    del writes[replica]
                 self._check_deadline(
                     f"the replicas at {' and '.join(replica.site for replica in replicas)} are being written"
                 )
                 time.sleep(_RETRY_DELAY if errors else 0)
         finally:
-            for write in writes.values():
-                write.cancel()
+            get_io_loop().call_soon_threadsafe(cancel_writes)
 
     async def _write_replica(self, ticket: UploadTicket, replica: ReplicaLocation, source: _Source) -> None:
         location, cluster_map = ticket.location, ticket.cluster_map
