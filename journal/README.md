@@ -49,6 +49,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [large-inputs](large-inputs.md) | User commands on large inputs |
 | [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
 | [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |
+| [limits-and-contradictions](limits-and-contradictions.md) | The verdict on each limit and contradiction of release 0.2.0 |
 | [makespan](makespan.md) | The makespan at full rate, and standstills of a full cache |
 | [missed-faults](missed-faults.md) | What the random checks missed |
 | [monitoring](monitoring.md) | Where metrics and the status page are served |

@@ -1,6 +1,6 @@
 # Promise coverage
 
-Models ran these checks at f949805, before most fixes of 0.3.0. Of the 110 promises that were listed from the requirements and the
+Models that did not write the code ran these checks; f949805 precedes most fixes of 0.3.0. Of the 110 promises that were listed from the requirements and the
 documents, all others are unchecked for this release, except by the test suite.
 
 | Promises | Commit | Method |
@@ -13,6 +13,15 @@ documents, all others are unchecked for this release, except by the test suite.
 | P85, P86 | f949805 | 10,500 names through two restores and a loss of all control state; 2% of the contents were read |
 | P88, P90 | f949805 | Adding, draining and removing a site |
 | P1, P4 | f949805 | Permuted disks |
+| P1, P2, P4, P12, P15 to P19, P23, P25, P27, P46 | 521396f | Two random histories on five interfaces, with site losses: 9,045 requests and 80 jobs; clean |
+| P3, P51, P88, P106 | 521396f | Three random runs with small caches, drains and failovers: 189 jobs; clean. Directed cases found T7-2 (P21) and T7-3 (P49). |
+| P5, P58 | 521396f | 18 cases of `EIO`, `EROFS`, fsync errors and hung disks; every read and save succeeded |
+| P13, P53, P54 | 521396f | Both tape backends against mocks that fail at random; found T7-4. Directed cases found T7-1 and T7-5. |
+| P25, P27, P28, P36 | 521396f | Six jobs, cancelled and retried at random on both backends, against checksums from outside. Directed cases found T8-1 to T8-8. |
+| P29, P30, P33, P71, P72, P76 | 521396f | One probe each |
+| P18, P19, P64, P65 | 521396f | About 1,200 interrupts of reads and saves; forks; pandas, pyarrow, h5py and uproot |
+| P69, P70 | 521396f | 24 program sequences on the mount and on a local disk; five differed, by documented rules or for lack of `fallocate` |
+| P4, P27, P46, P85 to P87 | 521396f | Stopped upgrades from 8d81a88 and, with two-disk hosts, from ed2c651, with queued jobs and restores of old backups. Source trees replaced `pip install`. |
 
 The first row's promises are those of the three histories together. The histories ran on an overloaded machine.
 
