@@ -9,6 +9,9 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
 | R4-2 | A task destroys a finished task's local file. It then loses its supervisor, or is stopped in a job with `--output` or in a later attempt. `retry --exclude` of all its files completes the job. | `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` |
+| K9, K3 | Tasks overwrite each other's local file that has a hidden name, is below `__pycache__`, ends with `.lock`, is outside the submit directory and its links, or is opened by Docker's daemon or io_uring. The job completes. | `test_tasks_do_not_overwrite_a_hidden_local_file` |
+| T8-8 | A task's `{file}` runs overwrite its own local file, or its own output over HTTPS. The job completes. | |
+| K1 | A mount reaches no broker for 15 s while it holds a lock, and another mount saves the file. `close` fails with `EIO`, which a shell outside a job ignores. | |
 
 ## Wrong answers
 
@@ -16,8 +19,13 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | clients 5 | A Python program with an output open on the mount calls `sys.exit(3)` in the function that has the file, or fails in a job, with SIGINT ignored, or on Linux before 6.15. The partial output is complete. | `test_failed_python_program_leaves_its_open_output_incomplete` |
 | clients 11 | Outside a job, a shell's wildcard on the mount matches no alias of an unfinished job, as in `[12]/?/x`. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
-| L9 | A program under `reserve()`, or behind a proxy, skips an HTTPS request that reached no gateway. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | |
+| L9 | A program under `reserve()`, behind a proxy, in another network namespace, in an outage under 1.5 s, or after reads through the library, skips an HTTPS request that reached no gateway. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | |
 | K15 | A worker of `reserve()` fails, and has never reached the agent of the reservation's site, or that agent restarts or is lost. It raises its error, but the reservation completes. | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
+| R2-4 | Only one task has ever written an output outside its job's directory, and it runs again. Its append is repeated, since [a checkpoint looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_of_one_task` |
+| T8-5 | A user replaces a shared file past a job's first 16, and retries. The finished tasks' rows are doubled. | |
+| K10 | With `--output`, a script or configuration file names a data file by its absolute path, and it is edited after the submission. Tasks read the edit. | `test_data_file_that_a_script_names_is_read_as_submitted` |
+| physicist 12 | An idle background process in `/` listens on a socket, or forbids inspection. It is killed as a daemon, and the job completes. | |
+| L6, L8 | The mount caches an output directory's own name for 1 s. Selections of an unfinished job's outputs outside its directory are not refused. | |
 
 ## Failures and hangs
 
@@ -41,14 +49,23 @@ None has a test yet.
 
 | Id | Trigger and effect |
 | --- | --- |
-| K31 | A modified client sends its granted blocks to every server, and stores more than it declared. |
 | K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. |
-| K41 | Two users fill their default quotas, or one saves many tiny outputs. Others cannot save. |
 | K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, fills and repairs may hold 7/8 of a server's buffers, and a forwarded connection has no reservation. See also [speed](#speed). |
 | K39 | Submission accepts `--memory 9TB` at a Slurm site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
 | outside 4 | A file comes online between a poll and a stage command's `cancel`, or the poll after a REST cancellation fails. It is released, and a later request reads it again. |
-| K44 | A removed server's record stays. |
 | copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`: its disk may be old. |
+
+## Leads
+
+Models found these by reading, or saw them once. None has been tried.
+
+- A restore takes "lost and draining" from the backup, so its search may skip a server that has since returned with newer outputs.
+- A restore counts an output without pieces or markers as removed if its disks are present, but a disk that returns old keeps its id.
+- After the loss of all state, a ban before the restore may replace the backup's quota by the default.
+- After the loss of an agent's disk, `costage logs` of a failed job printed nothing and exited with 0.
+- A lookup may trust a reverted etcd member if fewer than half of the sites answer in 5 s. A broker's uncommitted position may block lookups.
+- Transient `EIO` on several disks may cause an early `copies_lost`.
+- The timeouts of silent movers and sites restart at each failover.
 
 ## Checks
 
@@ -61,6 +78,7 @@ A model reviewed the checks that had been loosened. Each of these can hide a bug
 
 - K59: `_is_refused_append` lets histories accept `recovered-` names.
 - K60: the simulator's user has an unlimited quota.
+- K62: `measure_reads` repeats the reads that had a failover, up to 80% of them, and counts none of their bytes.
 
 The disk audit's wait for leases (K58) and the changes to the planted defects (K61) are justified.
 

@@ -173,9 +173,14 @@ def test_redirection_follows_the_status_of_a_program_that_only_inherits_it(run_s
         assert read_version(path)[1] == is_complete
 
 
-@pytest.mark.skipif(not CAN_READ_EXIT_STATUS, reason="needs Linux 6.15")
+NEEDS_EXIT_STATUS = pytest.mark.xfail(not CAN_READ_EXIT_STATUS, reason="clients 5, before Linux 6.15")
+FAILED_ENDINGS = [
+    pytest.param(each, marks=NEEDS_EXIT_STATUS) for each in ("1 / 0", "sys.exit(3)", "raise KeyboardInterrupt")
+]
+
+
 @pytest.mark.parametrize("mode", ["w", "a"])
-@pytest.mark.parametrize("ending", ["1 / 0", "sys.exit(3)", "raise KeyboardInterrupt", "pass"])
+@pytest.mark.parametrize("ending", [*FAILED_ENDINGS, "pass"])
 def test_exit_status_of_python_decides_whether_its_unclosed_output_is_complete(run_scenario, ending, mode):
     program = f"import sys; file = open(sys.argv[1], {mode!r}); file.write('row'); {ending}"
 

@@ -1,21 +1,30 @@
 """Jobs that complete with a wrong result."""
 
+import pytest
+
 from costage.testbed import wait_until
 from tests.known_bugs.support import (
     DATASET,
     TIMEOUT,
     archive_dataset,
+    build_append_command,
     check_promise,
     mark_known_bug,
+    read_output,
     run_costage,
+    run_script,
     submit_script,
     wait_for_job,
 )
 
 
+@pytest.fixture(scope="module", autouse=True)
+def dataset(testbed):
+    archive_dataset(testbed)
+
+
 @mark_known_bug("R4-2")
 def test_exclusion_does_not_hide_what_a_cancelled_task_has_removed(testbed, tmp_path):
-    archive_dataset(testbed)
     script = "touch log; cd $COSTAGE_SUBMIT_DIRECTORY; echo {index} > result-{index}; "
     script += f"test {{index}} = 0 || (rm result-0; touch removed; sleep {TIMEOUT})"
     job_id = submit_script(testbed, script, tmp_path, files_per_task=1, output="log")
@@ -25,3 +34,33 @@ def test_exclusion_does_not_hide_what_a_cancelled_task_has_removed(testbed, tmp_
     run_costage(testbed, "retry", job_id, "--exclude", DATASET[1])
     state = wait_for_job(testbed, job_id).state
     check_promise(state != "completed" or (tmp_path / "result-0").exists(), "completed without result-0")
+
+
+@mark_known_bug("R2-4")
+def test_retry_does_not_repeat_an_append_to_a_file_of_one_task(testbed, tmp_path):
+    script = f"{build_append_command(tmp_path)} /outputs/demo/own; test -e repaired"
+    job_id = run_script(testbed, script, tmp_path).id
+    (tmp_path / "repaired").touch()
+    run_costage(testbed, "retry", job_id)
+    status, (content, _) = wait_for_job(testbed, job_id), read_output(testbed, "/outputs/demo/own")
+    check_promise(status.state != "completed" or content == b"0", f"completed with the rows {content!r}")
+
+
+@mark_known_bug("K9")
+def test_tasks_do_not_overwrite_a_hidden_local_file(testbed, tmp_path):
+    status = run_script(testbed, "cat $COSTAGE_FILE_LIST > .result", tmp_path, files_per_task=1)
+    check_promise(status.state != "completed", f"completed with only {(tmp_path / '.result').read_text()!r}")
+
+
+@mark_known_bug("K10")
+def test_data_file_that_a_script_names_is_read_as_submitted(testbed, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (source / "cuts.txt").write_text("submitted")
+    (source / "run.sh").write_text(f"sed s/^/cut=/ {source}/cuts.txt > result")
+    script = f"until test -e {tmp_path}/edited; do sleep 0.1; done; sh run.sh"
+    job_id = submit_script(testbed, script, source, output="result")
+    (source / "cuts.txt").write_text("edited")
+    (tmp_path / "edited").touch()
+    status = wait_for_job(testbed, job_id)
+    content, _ = read_output(testbed, f"/outputs/demo/{job_id}/0/result")
+    check_promise(status.state != "completed" or content == b"cut=submitted", f"completed with {content!r}")
