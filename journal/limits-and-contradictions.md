@@ -27,8 +27,8 @@ has the open cases.
 | L19 | Notices have thresholds. | They are the requirements' own definition of a missed rate. |
 | L20 | A local job fails with its host. | No fix; earlier. The job is told, and one with tasks queues again. |
 | L21 | Only a dedicated Slurm partition makes a booking firm. | costage cannot overrule Slurm. The job gets a notice at its start deadline, as promise 3 requires. |
-| L22 | A job that exceeds the disks is admitted and revoked; links are not probed. | [K38 is fixed](bug-k38-sparse-job-is-revoked.md). Probing is speed work. |
-| L23, L32 | Retained files are evicted, and their readers wait for the window's end. | Fixed for waiting jobs. If recent recalls exceed all caches, promise 4 leaves only a wait, for old or for new readers. |
+| L22 | A job that exceeds the disks is admitted and revoked; links are not probed. | Such a job [now gets a lower rate](bug-k38-sparse-job-is-revoked.md). Links are still not probed. |
+| L23, L32 | Retained files are evicted, and their readers wait for the window's end. | Partly fixed for waiting jobs. If recent recalls exceed all caches, promise 4 leaves only a wait, for old or for new readers. |
 | L24 to L27, L33 | Second recalls, and files larger than a spool. | See [the limits of tape](tape-limits.md). |
 | L28 | A crash of the mount or a gateway ends its requests, and fails its tasks. | The kernel or TCP ends them, and costage cannot see whether the program repeated them. Failing gives no wrong result. |
 | L29 | The lease of a replaced open output ends. | Open, as K54. |
