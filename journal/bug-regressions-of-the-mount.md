@@ -1,4 +1,4 @@
-# Three faults in the fixes of the mount
+# Faults in the fixes of the mount
 
 A model that read the mount's changes and tried ordinary programs on it found each of these. Their tests are in `tests/known_bugs`,
 without a mark.
@@ -12,3 +12,5 @@ without a mark.
   content, as on a local disk. Test: `test_read_only_sqlite_connection_sees_committed_rows`.
 - **A write under a lock was refused after its directory was renamed.** The versions that the lock's holder had seen were dropped
   only for the renamed path itself, not for those below it. Test: `test_write_after_a_directory_rename_under_a_lock_succeeds`.
+- **`tail -f` that started before the writer did not follow it**, because a reader keeps its version. An appender now joins a
+  reader that is `tail`. Test: `test_tail_follows_a_later_appender_and_erases_no_other_append`, in `tests/cluster/test_mount_sharing.py`.

@@ -94,6 +94,20 @@ def test_random_operations_match_a_model(run_scenario, mounts, seed):
             assert (run_shell('cat "$0"', name).stdout, os.path.getsize(name)) == (content, len(content)), step
 
 
+def test_tail_follows_a_later_appender_and_erases_no_other_append(run_scenario):
+    @run_scenario
+    def follow_output(path, mounted):
+        with subprocess.Popen(["timeout", "60", "tail", "-f", mounted], stdout=subprocess.PIPE) as tail:
+            assert tail.stdout.read(3) == b"old"
+            for data in "12":
+                run_shell('printf $1 >> "$0"', mounted, data)
+                assert tail.stdout.read(1) == data.encode()
+            save_output(path, b"3", "ab")
+            run_shell('printf 4 >> "$0"', mounted)
+            tail.terminate()
+        assert read_version(path) == (b"old1234", True)
+
+
 def test_reader_does_not_unlock_a_failed_writers_output(run_scenario):
     @run_scenario
     def use_output(path, mounted):

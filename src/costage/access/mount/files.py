@@ -27,6 +27,7 @@ from costage.client.session import REFUSAL_ERRORS, Session
 from costage.client.worker_share import WorkerId, current_worker, get_task_index, get_worker_id
 from costage.model.errors import CostageError, PathNotFoundError
 from costage.model.paths import is_output_path
+from costage.model.processes import get_program_name
 from costage.model.records import Output
 from costage.protocol.incidents import record_incident
 from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
@@ -218,11 +219,15 @@ class OpenFiles:
 
     def _disturbs_readers(self, node: Node, flags: int) -> bool:
         """Return whether an open for writing with `flags` must leave `node` to its readers."""
-        reader_ids = [key for key, each in list(self._handles.items()) if each.node is node and not each.is_writable]
+        handles = self._handles.copy()
+        reader_ids = [key for key, each in handles.items() if each.node is node and not each.is_writable]
         if flags & os.O_TRUNC:
             # With a second spool for the path, the unfinished one would later replace this writer's content.
             return bool(reader_ids) and not node.is_being_written
-        if not flags & os.O_APPEND:
+        if flags & os.O_APPEND:
+            # `tail -f` waits for appends, which change no byte that it has read.
+            reader_ids = [key for key in reader_ids if get_program_name(handles[key].opener_id) != "tail"]
+        else:
             # A database's reader keeps its lock, and agrees with its writers through other files, as SQLite's WAL does.
             reader_ids = [key for key in reader_ids if not self._locks.has_lock(key)]
         return bool(reader_ids) and not node.has_writers
