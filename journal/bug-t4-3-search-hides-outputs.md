@@ -21,3 +21,7 @@ inherits the first one's pending names. `test_query_that_may_omit_an_output_of_l
 
 **Cost.** After the loss of all control state, outputs wait while two servers are late, until they return or are drained. So
 do those of a new cluster with servers missing at two sites.
+
+**A regression**, found by a model that tested the fix: after a failover, a server that had been searched and then stopped counted as
+late again, and blocked all outputs. Only servers that no pass has listed now count. The test is
+`test_server_that_was_searched_before_a_failover_delays_no_lookup`.

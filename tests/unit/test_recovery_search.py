@@ -538,3 +538,13 @@ async def test_save_does_not_wait_for_the_label_of_the_output_that_had_its_path(
     finally:
         task.cancel()
         await asyncio.wait([task])
+
+
+def test_server_that_was_searched_before_a_failover_delays_no_lookup(cluster):
+    backup = cluster.create_backup()
+    cluster.save_output("first")
+    cluster.stopped.add("west-0")
+    cluster.restore_backup(backup)
+    cluster.stopped.add("east-0")
+    cluster.run_search()
+    assert [file.path for file in cluster.core.context.namespace.resolve_dataset([DIRECTORY])] == [PATH]

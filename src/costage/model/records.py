@@ -311,6 +311,8 @@ class Recovery(Record, frozen=True):
     """The three counters skip every value that the missing deltas may have used."""
     pending_servers: tuple[str, ...] | None = None
     """The block servers that have yet to be listed; None until those that answer are accounted for."""
+    never_listed_servers: tuple[str, ...] | None = None
+    """Those that every pass so far, of any leader, has lacked."""
     missing_names: MissingNames = MissingNames.LATEST
     disk_ids: tuple[str, ...] = ()
     """The disks that the servers had in the recovered state."""

@@ -58,7 +58,8 @@ class PendingNames:
         if not state.recoveries or not (root == "/" or is_output_path(root)):
             return
         server_names = state.list_unsearched_servers()
-        is_pending, path = state.is_searching_outputs or may_hide_names(state, server_names), root
+        unlisted_names = {name for each in state.recoveries.values() for name in each.never_listed_servers or ()}
+        is_pending, path = state.is_searching_outputs or may_hide_names(state, unlisted_names), root
         while not is_pending and path != "/":
             is_pending, path = bool(self._list_paths(path, path)), posixpath.dirname(path)
         if is_pending or any(map(is_selected, self._list_paths(prefix, prefix + "\U0010ffff"))):

@@ -262,9 +262,11 @@ class PieceSearch:
             if is_finished:
                 self._runner.apply_changes([Removal("PendingOutput", key) for key in self._state.pending_outputs])
                 self._runner.apply_changes([Removal("Recovery", recovery.epoch)])
-            elif names != recovery.pending_servers:
+            elif names != recovery.pending_servers or recovery.never_listed_servers is None:
                 _logger.warning("the search for outputs awaits %d copies and the servers %s", output_count, names)
-                self._runner.apply_changes([replace(recovery, pending_servers=names)])
+                previous_names = recovery.never_listed_servers
+                unlisted = tuple(name for name in names if previous_names is None or name in previous_names)
+                self._runner.apply_changes([replace(recovery, pending_servers=names, never_listed_servers=unlisted)])
 
     def _find_file_id(self, content_id: int) -> int | None:
         assert self._initial_index
