@@ -6,7 +6,7 @@
 
 **Cause.** Since [clients 4](bug-clients-4-failed-redirection.md), the last failure of a process that inherits a redirection counts.
 
-**Fix.** The status 1 of a program that defines it as "false", such as `cmp`, `test` or `grep`, is no failure.
+**Fix.** The status 1 of a program that defines it as "false", such as `cmp` or `grep`, is no failure.
 
 Other conditions cannot be fixed. `{ echo a; if p; then :; fi; } > out; cat out` and `{ echo a; p; } > out; cat out` make the same
 system calls, and only the first result is whole. The mount takes the side without a wrong answer. Rejected: ignoring every

@@ -205,6 +205,17 @@ def test_exit_status_of_python_decides_whether_its_unclosed_output_is_complete(r
         assert read_version(path) == (b"old" * (mode == "a") + b"row", ending == "pass")
 
 
+@pytest.mark.parametrize("script", ['"$1" > "$0"; exit $?', 'exec >> "$0"; flock 1; exit 1'])
+def test_failed_program_counts_as_neither_a_condition_nor_a_lock_holder(run_scenario, tmp_path, script):
+    (tmp_path / "test").write_text("#!/bin/sh\nseq 3; exit 1\n")
+    (tmp_path / "test").chmod(0o755)
+
+    @run_scenario
+    def run_script(path, mounted):
+        assert run_shell(script, f"{mounted}.new", tmp_path / "test").returncode == 1
+        assert not read_version(f"{path}.new")[1]
+
+
 def test_killed_child_does_not_fail_a_parent_that_writes_afterwards(run_scenario):
     program = """if True:
         import os, sys

@@ -86,7 +86,7 @@ class JobOutputs:
         patterns = (each for name in names for each in (datasets[name].paths if name in datasets else [name]))
         prefixes = {"/".join(each.split("/", 4)[:4]) for each in patterns if each.startswith(OUTPUT_ROOT)}
         is_merge = any(may_select_path(prefix, path) for prefix in prefixes)
-        return not is_merge and bool(job.file_ids or not job.after_ids)
+        return not is_merge and bool(job.file_ids or not job.after_ids or status.state.is_final)
 
     def find_partial_result(self, path: str) -> PartialResult | None:
         user, _, name = path.removeprefix(f"{OUTPUT_ROOT}/").partition("/")

@@ -247,6 +247,7 @@ class OpenFiles:
         # The kernel passes O_CREAT only if its lookup found no file.
         if flags & os.O_CREAT and not node.entry.checksum:
             spool.create_content()
+            spool.is_lock_file = not flags & os.O_ACCMODE
         elif not flags & os.O_TRUNC and (flags & os.O_APPEND or is_final):
             spool.load_latest_content(is_append=bool(flags & os.O_APPEND))
         elif (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:

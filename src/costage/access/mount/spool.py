@@ -49,6 +49,8 @@ class OutputSpool:
         self.is_discarded = False
         """Some content is lost, so nothing more is saved."""
         self.is_unlinked = self.was_locked = False
+        self.is_lock_file = False
+        """It was created without write access, as `flock` does."""
         self.has_checkpoint = False
         """The version that this spool last saved is incomplete."""
         self.has_author_seen_sticky_bit = False
@@ -235,7 +237,7 @@ class OutputSpool:
         # A killed process must not wait for the lock, which a save holds for as long as the site is isolated.
         action = self.writers.classify_close(thread_id, file_identity, is_shared=self.writer_count > 1)
         # The failed creator of a lock file leaves no partial content, and the next process must be able to open it.
-        if action is CloseAction.LEAVE_INCOMPLETE and self.was_locked and not self._was_written:
+        if action is CloseAction.LEAVE_INCOMPLETE and self.is_lock_file and not self._was_written:
             action = CloseAction.COMPLETE
         match action:
             case CloseAction.DISCARD:

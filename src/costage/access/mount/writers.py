@@ -12,8 +12,8 @@ from costage.access.mount.exit_status import is_python_with_default_sigint, is_p
 from costage.access.mount.processes import find_write_descriptors, get_exit_status, get_process_id, list_ancestors
 from costage.model.processes import get_program_name
 
-_PREDICATE_PROGRAMS = ("[", "test", "expr", "cmp", "diff", "grep", "zgrep", "which", "pgrep", "pidof")
-"""Their exit status 1 means "false", and an error has a higher one."""
+_PREDICATE_PROGRAMS = ("[", "expr", "cmp", "diff", "grep", "zgrep", "which", "pgrep", "pidof")
+"""Their exit status 1 means "false", and an error has a higher one. Users name their own programs `test`."""
 
 
 class CloseAction(enum.Enum):
