@@ -133,26 +133,30 @@ def test_data_file_with_an_absolute_path_is_read_as_submitted(testbed, tmp_path)
         (source / "cuts").write_text("edited")
         (tmp_path / "edited").touch()
         assert job.wait(TIMEOUT).reason_code == "input_changed"
+        (source / "cuts").write_text("submitted")
         return read_outputs(job.retry())
 
     assert testbed.run_function("east", run_job) == {"0/result.txt": b"cut=submitted"}
     assert (source / "log").read_text() == "abb"
 
 
-def test_queued_job_reads_the_submitted_data_and_appends_to_an_edited_log(testbed, tmp_path):
+def test_queued_job_fails_after_an_edit_of_its_data_and_loses_no_write(testbed, tmp_path):
     (tmp_path / "cuts").write_text("submitted")
     (tmp_path / "log").write_text("a")
 
     def run_jobs():
         script = "until test -e queued; do sleep 0.1; done; echo edited > cuts; printf b >> log"
         editor = submit_job(["sh", "-c", script], tmp_path, workers=1, output=())
-        script = f"cat {tmp_path}/cuts > result.txt; printf c >> {tmp_path}/log"
-        job = submit_job(["sh", "-c", script], tmp_path, after=editor)
+        commands = (
+            ["sh", "-c", "tee $0.result < $0 > result.txt", f"{tmp_path}/cuts"],
+            ["sh", "-c", "text=$(cat $0); printf c$text | tee $0 > result.txt", f"{tmp_path}/log"],
+        )
+        jobs = [submit_job(command, tmp_path, workers=1, after=editor) for command in commands]
         (tmp_path / "queued").touch()
-        return read_outputs(job)
+        return [(status.state, status.reason_code) for status in (job.wait(TIMEOUT) for job in jobs)]
 
-    assert testbed.run_function("east", run_jobs) == dict.fromkeys(["0/result.txt", "1/result.txt"], b"submitted")
-    assert (tmp_path / "log").read_text() == "abcc"
+    assert testbed.run_function("east", run_jobs) == [("failed", "input_changed"), ("completed", "")]
+    assert (tmp_path / "log").read_text() == "cab" and (tmp_path / "cuts.result").exists()
 
 
 def test_script_reads_a_neighbor_of_the_submit_directory_but_cannot_create_one(testbed, tmp_path):

@@ -255,10 +255,12 @@ class PrivateDirectory:
             return str(copy)
         # An empty file is a log, a lock or a flag.
         data = self._entries[str(copy.relative_to(self.path))].data
-        return named_files.choose_path(text, copy, data) if named_files and data else text
+        if named_files and data:
+            named_files.add_file(text, data)
+        return text
 
     def translate_command(self, command: Sequence[str], named_files: NamedFiles | None = None) -> list[str]:
-        """Point absolute paths at the submitted content, and paths that leave the directory at the originals."""
+        """Point absolute paths of code at its copy, and paths that leave the directory at the originals."""
         arguments = []
         for argument in command:
             option = match[0] if (match := _OPTION_PREFIX.match(argument)) else ""

@@ -344,7 +344,7 @@ class WorkerSupervisor:
             return None
         private = self._private_directories.create_directory(self._directory.get_task_path(task.index, "work"))
         records = self._write_records
-        named_files = NamedFiles(lambda path: not records or records.has_record(path), launch.task_count)
+        named_files = NamedFiles(lambda path: not records or records.has_record(path))
         commands = self._expand_commands(worker_index, task, private.translate_command(launch.command, named_files))
         checked_commands = detect_overwrites(commands, private.path, launch.output_globs, private.is_unchanged)
         with self._private_directories.check_linked_files(), private.record_reads(launch.output_globs):
