@@ -24,5 +24,9 @@ jobs while any site is down. [Seccomp and proxies](gateway-failures.md) break or
 **No fix is possible** under `reserve()`, or through a proxy or another network namespace. No costage process sees such a
 request, so a run that skips it and a run that never makes it look the same. That program has received the error itself.
 
+**A model's review** found that a handshake's timeout of 1 s passed, and that the gateway measured its own wait instead of the
+client's, which could fail `curl | head`. `tests/unit/test_gateway_timeouts.py` covers both. A client that rejects the
+certificate stays open: its connection is too short for a scan, and the gateway never learns its job.
+
 **Test.** In `tests/cluster/test_gateway_jobs.py`: `test_refused_connection_to_a_computed_address_fails_its_job` and the three
 tests after it.

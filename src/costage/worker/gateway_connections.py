@@ -27,12 +27,16 @@ class GatewayConnections:
         """By worker index and gateway, when a connection was last seen."""
         self.timeout_times: dict[tuple[int, ProcessConfig], list[float]] = {}
         """Likewise, when connections were closed after a silence. That is a timeout, or the end of an idle one."""
+        self.handshake_timeout_times: dict[tuple[int, ProcessConfig], float] = {}
+        """Likewise, the latest close of a connection that had waited for its first byte for a `SCAN_INTERVAL`."""
         self.refusal_times: dict[ProcessConfig, float] = {}
         """When a connection of any process of this host last ended without a reply."""
         self._gateways = gateways
         self._reaper_ids = reaper_ids
         self._owners: dict[bytes, int | None] = {}
         """By the cookie of each open connection, its worker index, or None for another process."""
+        self._sighting_times: dict[bytes, tuple[float, float]] = {}
+        """By cookie, the first and the latest scan that found the connection open."""
         self._listed_cookies: set[bytes] = set()
         self._lock = threading.Lock()
         self._events = None
@@ -84,18 +88,27 @@ class GatewayConnections:
             if connection.cookie not in self._owners:
                 self._owners[connection.cookie] = map_descriptors().get(f"socket:[{connection.inode}]")
             if (worker_index := self._owners[connection.cookie]) is not None:
-                self.connection_times[worker_index, gateway] = time.monotonic()
+                now = self.connection_times[worker_index, gateway] = time.monotonic()
+                self._sighting_times[connection.cookie] = (
+                    self._sighting_times.get(connection.cookie, (now, now))[0],
+                    now,
+                )
         # The event of a destroyed socket can arrive one scan after its disappearance.
         previous_cookies, self._listed_cookies = self._listed_cookies, {each.cookie for each in connections}
         for cookie in self._owners.keys() - previous_cookies - self._listed_cookies:
             del self._owners[cookie]
+            self._sighting_times.pop(cookie, None)
 
     def _record_close(self, connection: TcpSocket) -> None:
         worker_index = self._owners.pop(connection.cookie, None)
+        first_time, last_time = self._sighting_times.pop(connection.cookie, (0.0, 0.0))
+        is_handshake_timeout = connection.idle_time == math.inf and last_time - first_time >= SCAN_INTERVAL
         if worker_index is not None and connection.idle_time >= _MIN_IDLE_TIME:
             for (host, port), gateway in self._endpoints.items():
                 if connection.remote_host == host and connection.remote_port in (port, 0):
                     self.timeout_times.setdefault((worker_index, gateway), []).append(time.monotonic())
+                    if is_handshake_timeout:
+                        self.handshake_timeout_times[worker_index, gateway] = time.monotonic()
 
     def _map_descriptors(self) -> dict[str, int]:
         """Return the worker index by the target of each descriptor."""

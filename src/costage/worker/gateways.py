@@ -99,6 +99,8 @@ class GatewayMonitor:
 
     def _has_timeout(self, worker_index: int, gateway: ProcessConfig, started_at: float) -> bool:
         self._connections.scan_sockets()
+        if self._connections.handshake_timeout_times.get((worker_index, gateway), 0) >= started_at:
+            return True
         return any(
             each == gateway and max(start, started_at) <= closed_at <= end + 2 * SCAN_INTERVAL
             for closed_at in self._connections.timeout_times.pop((worker_index, gateway), ())

@@ -47,14 +47,17 @@ def _iterate_records(data: bytes, header: struct.Struct) -> Iterator[tuple[int, 
         offset += (length + 3) & ~3
 
 
-def _decode_socket(payload: bytes) -> TcpSocket:
+def _decode_sockets(payload: bytes) -> list[TcpSocket]:
+    """Omit the remnant of a destroyed socket, which has no `tcp_info` and can be listed before its event arrives."""
     family, port, address, cookie, inode = _SOCKET.unpack_from(payload)
     host = ipaddress.ip_address(address[:4] if family == socket.AF_INET else address)
     info = dict(_iterate_records(payload[_SOCKET.size :], _ATTRIBUTE_HEADER)).get(_INET_DIAG_INFO)
-    milliseconds, pacing_rate, received_size = _TCP_INFO.unpack_from(info) if info else (0, 0, 1)
+    if not info:
+        return []
+    milliseconds, pacing_rate, received_size = _TCP_INFO.unpack_from(info)
     idle_time = milliseconds / 1000 if received_size else math.inf
     host_name = str(getattr(host, "ipv4_mapped", None) or host)
-    return TcpSocket(cookie, inode, host_name, int.from_bytes(port), idle_time, pacing_rate)
+    return [TcpSocket(cookie, inode, host_name, int.from_bytes(port), idle_time, pacing_rate)]
 
 
 def _open_channel() -> socket.socket:
@@ -72,7 +75,7 @@ def iterate_sockets(family: int, remote_port: int) -> Iterator[TcpSocket]:
                     if number := -struct.unpack_from("i", payload)[0]:
                         raise OSError(number, os.strerror(number))
                     return
-                yield _decode_socket(payload)
+                yield from _decode_sockets(payload)
 
 
 class DestroyedSockets:
@@ -90,7 +93,7 @@ class DestroyedSockets:
         with contextlib.suppress(BlockingIOError):
             while True:
                 try:
-                    sockets.append(_decode_socket(self._channel.recv(_BUFFER_SIZE)[_HEADER.size :]))
+                    sockets.extend(_decode_sockets(self._channel.recv(_BUFFER_SIZE)[_HEADER.size :]))
                 except OSError as error:
                     if error.errno != errno.ENOBUFS:
                         raise

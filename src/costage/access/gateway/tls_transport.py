@@ -8,10 +8,9 @@ import asyncio
 import contextlib
 import contextvars
 import itertools
-import math
 import select
 import socket
-import time
+import struct
 from collections import deque
 from collections.abc import Generator
 from pathlib import Path
@@ -29,6 +28,8 @@ _MAX_RECORD_SIZE = 1 << 14
 _MAX_READ_RECORD_COUNT = 64
 _TLS12_CIPHERS = b"ECDHE+AESGCM:ECDHE+CHACHA20"
 _MODE_ENABLE_PARTIAL_WRITE = 1
+_TCP_INFO = struct.Struct("44xI8xI")
+"""`tcpi_last_data_sent` and `tcpi_last_ack_recv`, in milliseconds. The client's FIN is its last acknowledgement."""
 
 
 def create_tls_context(security_directory: str | Path) -> SSL.Context:
@@ -60,7 +61,7 @@ class TlsTransport(asyncio.Transport):
         self._unsent: deque[bytes | memoryview] = deque()
         self._is_closing = self._is_closed = False
         self._sender: asyncio.Future[None] | None = None
-        self._waiting_since = math.inf
+        self._is_waiting = False
         self._abandoned_wait_time = 0.0
         self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT, self.abort)
         protocol.connection_made(self)
@@ -98,7 +99,7 @@ class TlsTransport(asyncio.Transport):
                 for chunk in itertools.chain(unsent, chunks):
                     self._end_wait()
                     self._tls.sendall(chunk)
-                    self._waiting_since = time.monotonic()
+                    self._is_waiting = True
             except SSL.Error as error:
                 raise ConnectionResetError(f"cannot send the reply: {error}") from None
             finally:
@@ -123,17 +124,20 @@ class TlsTransport(asyncio.Transport):
         self.resume_reading()
 
     def measure_abandoned_wait(self) -> float:
-        """If the client left while `send_from_thread` waited for a chunk, return that wait's duration. Thread-safe."""
-        if (wait_time := time.monotonic() - self._waiting_since) > 0 and (descriptor := self._socket.fileno()) >= 0:
+        """If the client left while `send_from_thread` waited for a chunk, return how long it waited. Thread-safe."""
+        if self._is_waiting and (descriptor := self._socket.fileno()) >= 0:
             poller = select.poll()
             poller.register(descriptor, select.POLLRDHUP)
             if poller.poll(0):
-                self._abandoned_wait_time = max(self._abandoned_wait_time, wait_time)
+                with contextlib.suppress(OSError):  # Another thread may close the socket.
+                    info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+                    data_age, close_age = _TCP_INFO.unpack(info)
+                    self._abandoned_wait_time = max(self._abandoned_wait_time, (data_age - close_age) / 1000)
         return self._abandoned_wait_time
 
     def _end_wait(self) -> None:
         self.measure_abandoned_wait()
-        self._waiting_since = math.inf
+        self._is_waiting = False
 
     def close(self) -> None:
         if self._sender is not None:
