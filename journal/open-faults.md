@@ -12,6 +12,9 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K9, K3 | Tasks overwrite each other's local file that has a hidden name, is below `__pycache__`, ends with `.lock`, is outside the submit directory and its links, or is opened by Docker's daemon or io_uring. The job completes. | `test_tasks_do_not_overwrite_a_hidden_local_file` |
 | T8-8 | A task's `{file}` runs overwrite its own local file, or its own output over HTTPS. The job completes. | |
 | K1 | A mount reaches no broker for 15 s while it holds a lock, and another mount saves the file. `close` fails with `EIO`, which a shell outside a job ignores. | |
+| R6-8 | Two mounts guard an update with `flock` on a directory. Both get the lock, and an update is lost. Reproduced. | `test_lock_on_a_directory_excludes_another_mount` |
+| R6-11 | SQLite with `synchronous=OFF` commits on the mount and stays open. After 10 s another mount gets the lock and saves, and the first commit is lost. Reproduced. | |
+| R6-5 | A task's `{file}` runs replace one directly saved output with equal bytes. The job completes with one result. Reproduced. | |
 
 ## Wrong answers
 
@@ -26,6 +29,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K10 | With `--output`, a script or configuration file names a data file by its absolute path, and it is edited after the submission. Tasks read the edit. | `test_data_file_that_a_script_names_is_read_as_submitted` |
 | physicist 12 | An idle background process in `/` listens on a socket, or forbids inspection. It is killed as a daemon, and the job completes. | |
 | L6, L8 | The mount caches an output directory's own name for 1 s. Selections of an unfinished job's outputs outside its directory are not refused. | |
+| R6-3 | With `--output`, tasks open a data file by its absolute path with `O_RDWR`, which counts as their write. They read later edits. | `test_read_write_open_does_not_hide_an_edit_of_a_data_file` |
+| R6-4 | A task renames a copied trial result so that it matches `--output`. Every task saves it. | `test_renamed_trial_result_is_no_output` |
 
 ## Failures and hangs
 
@@ -41,6 +46,9 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | `test_search_without_any_later_state_ends_on_full_disks` |
 | K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md), or at a restore. | `test_replaced_output_stays_readable_while_its_lease_is_renewed` |
 | T3-3 | A host is drained in a full cache, and no other site has space. The drain waits, with overfull servers. | `test_drain_without_space_overfills_no_server` |
+| R6-6 | `costage put -` in a task is refused by an output with equal bytes. The job fails. Reproduced; the fix of T8-8 caused it. | |
+| R6-10 | `( flock -n 9 \|\| exit 1; ... ) 9> LOCK` fails on the mount. The lock file stays incomplete, so `flock LOCK` cannot open it. Reproduced. | |
+| R6-12 | Two mounts insert into one SQLite database at once. Some fail with `SQLITE_READONLY`. Reproduced. | |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
 
 ## Other promises
@@ -71,10 +79,9 @@ Models found these by reading, or saw them once. None has been tried.
 
 ## Checks
 
-[Promise coverage](promise-coverage.md) lists what was checked. The [latest history on separate machines](histories-after-the-rewrites.md)
-was not clean, and has not been repeated since the fixes. Many fixes have a regression test, but no second run of the case that showed the bug.
-Two such cases end in an error instead of a verdict: the drain of operator 16 outlasts its timeout, and the repeated close of clients 27
-can no longer set up its trigger.
+[Promise coverage](promise-coverage.md) lists what was checked. The [latest long history](history-on-one-machine.md) was not clean.
+Many fixes have a regression test that was never seen to fail, or no second run of the case that showed the bug. The drain of operator 16 still
+outlasts its case's timeout, and the repairs of storage 16 theirs.
 
 A model reviewed the checks that had been loosened. Each of these can hide a bug:
 

@@ -64,3 +64,23 @@ def test_data_file_that_a_script_names_is_read_as_submitted(testbed, tmp_path):
     status = wait_for_job(testbed, job_id)
     content, _ = read_output(testbed, f"/outputs/demo/{job_id}/0/result")
     check_promise(status.state != "completed" or content == b"cut=submitted", f"completed with {content!r}")
+
+
+@mark_known_bug("R6-3")
+def test_read_write_open_does_not_hide_an_edit_of_a_data_file(testbed, tmp_path):
+    (tmp_path / "cuts.txt").write_text("submitted")
+    script = f"until test -e {tmp_path}/edited; do sleep 0.1; done; sed s/^/cut=/ <> {tmp_path}/cuts.txt > result"
+    job_id = submit_script(testbed, script, tmp_path, output="result")
+    (tmp_path / "cuts.txt").write_text("edited")
+    (tmp_path / "edited").touch()
+    status = wait_for_job(testbed, job_id)
+    content, _ = read_output(testbed, f"/outputs/demo/{job_id}/0/result")
+    check_promise(status.state != "completed" or content == b"cut=submitted", f"completed with {content!r}")
+
+
+@mark_known_bug("R6-4")
+def test_renamed_trial_result_is_no_output(testbed, tmp_path):
+    (tmp_path / "trial.txt").write_text("100")
+    status = run_script(testbed, "echo 1 > count.txt; mkdir out; mv *.txt out", tmp_path, output="out/*")
+    content, _ = read_output(testbed, f"/outputs/demo/{status.id}/0/out/trial.txt")
+    check_promise(content is None, "saved the trial's result")

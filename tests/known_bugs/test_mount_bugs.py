@@ -1,5 +1,8 @@
 """Open bugs of the mount and of globs."""
 
+import contextlib
+import fcntl
+import os
 import sys
 
 import pytest
@@ -103,3 +106,17 @@ def test_write_after_a_directory_rename_under_a_lock_succeeds(testbed, mounts, t
     result = run_in_new_directory(testbed, mounts[0], tmp_path.name, script)
     assert "renamed" in result.stdout, result.stderr
     check_promise(result.returncode == 0, result.stderr)
+
+
+@mark_known_bug("R6-8")
+def test_lock_on_a_directory_excludes_another_mount(testbed, mounts):
+    def count_holders():
+        holder_count = 0
+        with contextlib.ExitStack() as stack, contextlib.suppress(BlockingIOError):
+            for mount in mounts:
+                stack.callback(os.close, descriptor := os.open(mount / "outputs/demo", os.O_RDONLY))
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                holder_count += 1
+        return holder_count
+
+    check_promise(testbed.run_function("east", count_holders) == 1, "both mounts hold the lock")
