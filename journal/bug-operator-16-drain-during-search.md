@@ -13,7 +13,11 @@ outputs.
 
 **Cost.** A drain also waits for every other server that the search awaits.
 
-**The report's script** now ends in an error: its drain outlasts the command's 150 s on servers slowed to 2 MB/s. A copy without
-that limit held twice, with drains of 229 and 347 s. The second showed no progress for 141 s, and the cause is unknown.
-A reviewer rejected a replacement that only raised the limit, since it would hide that stall. Its own proposal keeps the 150 s and
-restores the servers' speed 30 s into the drain; that held in one run, with 12 of 12 outputs intact.
+**The report's script** then ended in an error: its drain outlasted 150 s on servers slowed to 2 MB/s, and once showed no
+progress for 141 s. Raising the limit was rejected, since it would hide that stall. The search was the wrong guess: it had ended.
+A restripe's copy returned as a fill does, once parity covered the slowest server. The agent needs every piece, so it copied
+the whole file again, while the earlier writes still ran in the background and were discarded after 30 s. A restripe now waits for
+all servers and skips stored blocks. That alone left half of the outputs unmoved after 150 s, because the slow targets also
+coordinated the copies, and their reads starved each other's writes. Any healthy server now coordinates.
+The test is `test_restripe_returns_only_once_its_slowest_server_has_its_piece` in
+`tests/unit/test_fills.py`.

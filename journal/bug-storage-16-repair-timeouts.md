@@ -9,3 +9,7 @@
 **Fix.** Both copy paths time out only after 30 s without data on their connections.
 
 **Test.** `tests/unit/test_stalled_transfers.py`: `test_copy_times_out_only_if_no_data_arrives`.
+
+**The report's script** still failed: five repairs shared the link, so none finished in 150 s. Repairs over a link now
+start with one copy, and overlap as far as the rate of the latest one allows. That delays the others by one copy's time.
+Limiting only the required copies of outputs was not enough: one of two runs still failed. The test is in `tests/unit/test_repair_concurrency.py`.

@@ -41,8 +41,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K48 | A completed job is newer than the restored backup, and all control state was lost, or its record had moved into a segment. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | Several files always fail with one unknown message, or no other file is delivered after a bad one. They are deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
 | outside 9 | Only one file is requested while a remote recall command calls every file missing, or only one of the requested files is on a pool that is down. The intact file fails until a retry; [a bad file looks the same](tape-limits.md). | `test_lost_namespace_of_a_recall_command_fails_no_lone_file` |
-| storage 16 | Many repairs share a very slow link. None times out, but all finish late. | |
-| operator 16 | A drain during a restore's search, on servers of 2 MB/s, once showed no progress for 141 s. The cause is unknown. | |
 | K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | `test_search_without_any_later_state_ends_on_full_disks` |
 | K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md), or at a restore. | `test_replaced_output_stays_readable_while_its_lease_is_renewed` |
 | T3-3 | A host is drained in a full cache, and no other site has space. The drain waits, with overfull servers. | `test_drain_without_space_overfills_no_server` |

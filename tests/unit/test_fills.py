@@ -97,6 +97,19 @@ async def test_paused_destination_server_does_not_delay_the_fill_and_is_complete
         await check_pieces(cluster)
 
 
+async def test_restripe_returns_only_once_its_slowest_server_has_its_piece(cluster):
+    resumed = asyncio.Event()
+    async with start_paused_proxy(cluster.servers["west-2"], resumed) as proxy:
+        task = asyncio.create_task(
+            copy_file(cluster, servers=cluster.servers | {"west-2": proxy}, needs_all_pieces=True)
+        )
+        await asyncio.wait([task], timeout=1)
+        resumed.set()
+        assert not (await task).incomplete_servers
+        numbers = DESTINATION.layout.map_blocks(CONTENT_ID, SIZE)["west-2"]
+        assert await cluster.get_admin("west-2").verify_piece(KEY) == sorted(numbers)
+
+
 @pytest.mark.parametrize("fault", ["stopped", "corrupt"])
 async def test_blocks_that_a_source_server_does_not_deliver_are_left_to_the_local_repair(cluster, fault):
     name = SOURCE.layout.get_server(CONTENT_ID, 3)

@@ -113,7 +113,7 @@ class Copier:
         missing_blocks, record = await _find_missing_blocks(pool, request, servers)
         if not record and (request.has_source_record or not request.size):
             record = await _fetch_source_record(pool, request, servers)
-        request, is_repair = replace(request, record=record), request.destination in request.sources
+        request, is_repair = replace(request, record=record), _is_repair(request)
         if record and request.stripe_range is None:
             await _copy_label(pool, request, servers)
         if request.size > MAX_UNDIVIDED_COPY_SIZE and request.stripe_range is None:
@@ -219,6 +219,10 @@ class Copier:
             self._memory_released.set()
 
 
+def _is_repair(request: CopyFile) -> bool:
+    return request.needs_all_pieces or request.destination in request.sources
+
+
 async def _copy_parts(pool: ConnectionPool, request: CopyFile, servers: list[CopyServer]) -> CopyResult:
     """Have the first of `servers` each copy consecutive runs."""
     layout = request.destination.layout
@@ -294,7 +298,7 @@ async def _find_missing_blocks(
     if request.stripe_range:
         missing_blocks = layout.map_blocks(content_id, request.size, range(*request.stripe_range))
     record = request.record
-    if request.destination not in request.sources and request.size <= MAX_UNDIVIDED_COPY_SIZE:
+    if not _is_repair(request) and request.size <= MAX_UNDIVIDED_COPY_SIZE:
         return missing_blocks, record
 
     async def query_server(name: str) -> None:
@@ -307,6 +311,6 @@ async def _find_missing_blocks(
 
     # Writing a stored block again is harmless, so a fill does not wait for a straggler's answer.
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(None if request.destination in request.sources else _STRAGGLER_TIMEOUT):
+        async with asyncio.timeout(None if _is_repair(request) else _STRAGGLER_TIMEOUT):
             await asyncio.gather(*map(query_server, missing_blocks.keys() & servers.keys()))
     return {name: numbers for name, numbers in missing_blocks.items() if numbers}, record

@@ -200,6 +200,8 @@ class CopyFile(_Request, frozen=True):
     """How many servers may share a fill whose blocks must be encoded anew."""
     stripe_range: tuple[int, int] | None = None
     """The first and the end index of one such part."""
+    needs_all_pieces: bool = False
+    """Write only the blocks that the destination lacks, and wait for its slowest server."""
 
 
 class SourceRun(msgspec.Struct, frozen=True):

@@ -66,6 +66,8 @@ class _Queue:
     last_rate: float = 0.0
     """The rate of the latest successful copy."""
     last_success_at: float = -math.inf
+    measured_rate: float = 0.0
+    """The total rate of its copies at the latest success; 0 after an idle time."""
 
     @property
     def is_fill(self) -> bool:
@@ -234,6 +236,10 @@ class CopyScheduler:
     def _drain_queue(self, now: float, queue: _Queue, rate: float, fraction: float) -> None:
         per_server = fraction * (FILLS_PER_SERVER if queue.is_fill else REPAIRS_PER_SERVER)
         queue.bucket.set_rate(now, rate)
+        if not queue.active_count and now > queue.last_success_at + LINK_BACKLOG_TIME:
+            queue.measured_rate = 0.0
+        # On a congested link, concurrent repairs would all finish late. In turn, each restores a replica.
+        repair_window = max(queue.measured_rate * LINK_BACKLOG_TIME, MAX_REQUESTED_SIZE)
         while (
             queue.waiting
             and queue.active_count < per_server * len(self._poller.servers)
@@ -243,6 +249,9 @@ class CopyScheduler:
             file_id = next(iter(queue.waiting))
             replica = self._index.get_replica(file_id)
             if replica is not None and file_id in self._source_layouts and file_id not in self._copies:
+                is_remote_repair = queue.source_site != replica.site and (replica.is_durable or replica.is_damaged)
+                if is_remote_repair and queue.requested_size >= repair_window:
+                    return
                 if not (coordinator := self._choose_coordinator(now, replica)):
                     return
                 if sources := self._list_sources(replica):
@@ -264,9 +273,8 @@ class CopyScheduler:
         self._copies[replica.file_id] = _Copy(replica, sources, queue, now, requested_size, self._received_sizes)
         return self._copies[replica.file_id]
 
-    def _choose_coordinator(self, now: float, replica: Replica, excluded: tuple[str, ...] = ()) -> SiteServer | None:
-        """Return the least loaded healthy server, preferably of the replica's layout; None if all are busy."""
-        servers, members = self._poller.servers, set(self._state.layouts[replica.layout_id].servers)
+    def list_healthy_servers(self, now: float, excluded: tuple[str, ...] = ()) -> list[str]:
+        servers = self._poller.servers
         reachable = [name for name, server in servers.items() if server.status and name not in excluded]
         healthy = [
             name
@@ -274,8 +282,13 @@ class CopyScheduler:
             if now >= self._penalty_deadlines.get(name, now) and servers[name].get_observed_rate() is None
         ]
         # When most servers look unhealthy, the cause is common to all of them.
+        return healthy if 2 * len(healthy) >= len(reachable) else reachable
+
+    def _choose_coordinator(self, now: float, replica: Replica, excluded: tuple[str, ...] = ()) -> SiteServer | None:
+        """Return the least loaded healthy server, preferably of the replica's layout; None if all are busy."""
+        servers, members = self._poller.servers, set(self._state.layouts[replica.layout_id].servers)
         name = min(
-            healthy if 2 * len(healthy) >= len(reachable) else reachable,
+            self.list_healthy_servers(now, excluded),
             key=lambda name: (self._loads[name], name not in members, self._start_counts[name]),
             default=None,
         )
@@ -314,7 +327,7 @@ class CopyScheduler:
 
     def _penalize_congested_servers(self, now: float) -> None:
         """A coordinator receives whole files. A server measures only the rate at which it sends."""
-        if self._source_layouts:
+        if self._source_layouts or self._state.restripes:
             delays = {name: server.poll_delay for name, server in self._poller.servers.items()}
             max_delay = statistics.median(delays.values() or [0]) + MAX_SERVER_QUEUE_DELAY
             for name in [name for name, delay in delays.items() if delay > max_delay]:
@@ -368,6 +381,7 @@ class CopyScheduler:
         if not copy.is_hedged:
             copy.queue.last_rate = (copy.replica.size + 1) / max(now - copy.started_at, 0.001)
             copy.queue.last_success_at = now
+            copy.queue.measured_rate = copy.queue.last_rate * copy.queue.active_count
         self._end_copy(now, copy, is_success=True)
 
     def _end_copy(self, now: float, copy: _Copy, *, is_success: bool) -> None:

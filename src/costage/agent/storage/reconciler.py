@@ -62,7 +62,7 @@ class StorageReconciler:
             config, index, calls, poller, self._servers, self.links, surveyor, self._handle_copy_end
         )
         self._surplus = self._inspector.surplus
-        self._restriper = Restriper(index, calls, poller, self._inspector, surveyor)
+        self._restriper = Restriper(index, calls, poller, self._inspector, surveyor, self._copies.list_healthy_servers)
         self._changed_ids: dict[int, None] = {}
         self._copy_counts: dict[int, int] = {}
         """By file id, the copies that have ended without making the replica whole."""

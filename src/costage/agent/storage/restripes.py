@@ -3,6 +3,7 @@
 import functools
 import itertools
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from costage.agent.storage.calls import CallTable
@@ -36,8 +37,15 @@ class Restriper:
     """The copy verifies each block. A target is reported only while it has all blocks, since its source is deleted."""
 
     def __init__(
-        self, index: SiteReplicaIndex, calls: CallTable, poller: ServerPoller, inspector: Inspector, surveyor: Surveyor
+        self,
+        index: SiteReplicaIndex,
+        calls: CallTable,
+        poller: ServerPoller,
+        inspector: Inspector,
+        surveyor: Surveyor,
+        list_coordinators: Callable[[float], list[str]],
     ) -> None:
+        self._list_coordinators = list_coordinators
         self.sealed: dict[ReplicaKey, None] = {}
         self._index = index
         self._calls = calls
@@ -73,9 +81,9 @@ class Restriper:
     def _start_copy(self, now: float, task: _Task) -> None:
         target, layout = task.target, self._index.state.layouts[task.target.layout_id]
         sources, destination = self._surveyor.find_sources(target.file_id), CopyReplica(target.generation, layout)
-        coordinator = self._poller.find_reachable(layout.servers[next(self._copy_numbers) % len(layout.servers)])
-        if not sources or coordinator is None:
+        if not (sources and (names := self._list_coordinators(now))):
             return self._finish_step(now, task, is_complete=False)
+        coordinator = self._poller.servers[names[next(self._copy_numbers) % len(names)]]
         request = CopyFile(
             target.content_id,
             target.size,
@@ -85,6 +93,7 @@ class Restriper:
             RequestClass.REPAIR,
             has_source_record=True,
             combines_sources=True,
+            needs_all_pieces=True,
         )
         self._calls.start_call(coordinator.endpoint, request, functools.partial(self._handle_copy_reply, task))
 
