@@ -248,6 +248,26 @@ def test_status_of_a_new_leader_never_hides_an_output_at_one_site(cluster):
     assert not (status.has_unexamined_outputs or status.unverified_servers)
 
 
+@pytest.mark.parametrize("event", ["none", "current report", "failover"])
+def test_stale_damage_report_does_not_unseal_a_repaired_replica(cluster, event):
+    output = cluster.call(cluster.reserve_upload())
+    key = ReplicaKey(output.file_id, cluster.state.files.get_replica(output.file_id, "east").generation)
+    stale_report = AgentReport("east", cluster.state.sequence, damaged=(key,))
+    cluster.call(stale_report, SERVICE)
+    cluster.advance_time(0.5)
+    assert cluster.get_states(output.file_id)["east"] == "DAMAGED"
+    cluster.call(AgentReport("east", cluster.state.sequence, sealed=(key,)), SERVICE)
+    cluster.state.sequence += 1
+    if event == "current report":
+        cluster.advance_time(0.5)
+    elif event == "failover":
+        cluster.restart_broker()
+    cluster.call(stale_report, SERVICE)
+    assert cluster.get_states(output.file_id)["east"] == "SEALED"
+    cluster.call(replace(stale_report, sequence=cluster.state.sequence), SERVICE)
+    assert cluster.get_states(output.file_id)["east"] == "DAMAGED"
+
+
 def test_status_names_servers_that_only_probes_keep_up(cluster):
     cluster.call(AgentReport("east", cluster.state.sequence), SERVICE)
     assert cluster.call(GetClusterStatus(), SERVICE).unverified_servers == tuple(f"east-{index}" for index in range(4))

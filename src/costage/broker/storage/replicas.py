@@ -32,6 +32,10 @@ class ReplicaTracker:
         """By site, the file ids of the replicas that were being written when a server stopped accepting them."""
         self._selections: dict[tuple[str, ReplicaState], Iterator[list[int]]] = {}
         """The file ids to examine again, in batches, by their replica's site and state."""
+        self._repair_sequences: defaultdict[str, dict[int, int]] = defaultdict(dict)
+        """By site and file id, the delta that sealed a damaged replica again, until a report includes that delta."""
+        self._min_report_sequences = {site.name: context.state.sequence for site in context.config.sites}
+        """By site, a sequence that includes all other repairs."""
         for server in context.state.servers.values():
             self._observe_change(None, server)
         context.state.observers.append(self._observe_change)
@@ -42,6 +46,13 @@ class ReplicaTracker:
         return bool(self._scans)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if (
+            isinstance(old, Replica)
+            and isinstance(new, Replica)
+            and old.is_damaged
+            and new.state is ReplicaState.SEALED
+        ):
+            self._repair_sequences[new.site][new.file_id] = self._context.state.sequence + 1
         if not isinstance(new, Server):
             return
         if new.state is ServerState.LOST:
@@ -87,6 +98,18 @@ class ReplicaTracker:
     def _is_sealable(self, replica: Replica) -> bool:
         return self._context.servers.is_usable_without(replica, self._context.servers.lost)
 
+    def _list_current_damage(self, report: AgentReport) -> list[ReplicaKey]:
+        """Return `report.damaged` without the keys that a repair after `report.sequence` may have outdated.
+
+        A repair keeps the generation, and a damaged replica is evicted without regard to its recall window.
+        """
+        site, sequences = report.site, self._repair_sequences[report.site]
+        if report.sequence < self._min_report_sequences[site]:
+            return []
+        for file_id in [file_id for file_id, sequence in sequences.items() if sequence <= report.sequence]:
+            self._min_report_sequences[site] = max(self._min_report_sequences[site], sequences.pop(file_id))
+        return [key for key in report.damaged if key.file_id not in sequences]
+
     def handle_agent_report(self, report: AgentReport) -> None:
         context = self._context
         self._displaced[report.site] = set(report.displaced)
@@ -94,7 +117,7 @@ class ReplicaTracker:
         for replica in self._find_replicas(report.site, report.sealed, *unsealed_states):
             if self._is_sealable(replica):
                 context.set_replica_state(replica, ReplicaState.SEALED)
-        for replica in self._find_replicas(report.site, report.damaged, ReplicaState.SEALED):
+        for replica in self._find_replicas(report.site, self._list_current_damage(report), ReplicaState.SEALED):
             context.set_replica_state(replica, ReplicaState.DAMAGED)
         for replica in self._find_replicas(report.site, report.unrecoverable, *unsealed_states):
             self.mark_unrecoverable(replica.file_id)
