@@ -7,9 +7,9 @@ The checker finished, with 15 reports. A model traced the blocked reads through 
 
 - The fault driver was up to 163 s late. It destroyed east and west 39 s apart instead of the planned 115 s, with all servers paused in
   between. `run_schedule` orders only faults with common targets.
-- Repair had copied about 340 files by then. Five traced outputs had been only at those two sites, and the two faults removed all of their pieces.
-- A sixth output was whole. Its read began 0.6 s before the audit's timeout ended the client.
+- Repair had copied about 340 files by then. Seven outputs had been only at those two sites, and the two faults removed all of their pieces.
+- The eighth output was whole. Its read began 0.6 s before the audit's timeout ended the client.
 
-Two blocked reads, three delayed reads, two late notices under `reserve()`, and one repeated recall during a one-way partition of a mover are not
-explained. The audits after a restore, failed disks and a site's loss did not run. The checker still has no restore under load. The
+The repeated recall probably followed a paused agent's stale damage report, which is now ignored. Three delayed reads, and two late notices under
+`reserve()`, are not explained. The audits after a restore, failed disks and a site's loss did not run. The checker still has no restore under load. The
 [latest run on separate hosts](histories-after-the-rewrites.md) is older, and was not clean either.

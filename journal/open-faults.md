@@ -78,8 +78,7 @@ Models found these by reading, or saw them once. None has been tried.
 ## Checks
 
 [Promise coverage](promise-coverage.md) lists what was checked. The [latest long history](history-on-one-machine.md) was not clean.
-Many fixes have a regression test that was never seen to fail, or no second run of the case that showed the bug. The drain of operator 16 still
-outlasts its case's timeout, and the repairs of storage 16 theirs.
+Many fixes have a regression test that was never seen to fail, or no second run of the case that showed the bug.
 
 A model reviewed the checks that had been loosened. Each of these can hide a bug:
 
