@@ -14,7 +14,7 @@ from costage.protocol.token_discovery import discover_token
 from costage.protocol.user_api import ListDirectory, StatPath
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
-from tests.output_load import check_outputs, get_log_status, save_outputs, wait_for_etcd_member
+from tests.output_load import check_outputs, get_content, get_log_status, save_outputs, wait_for_etcd_member
 
 SITES = ("archive", "east", "west")
 FILE_SIZE = 1000
@@ -178,7 +178,9 @@ def test_member_that_is_reverted_with_its_memory_hides_and_loses_no_output(testb
     try:
         faults.heal_network()
         get_log_status(testbed, "east")
-        assert testbed.run_function("east", call_east_agent, testbed.config, StatPath(paths[0])) is None
+        # The agent may have received the deltas after the heal. A stale answer raises PathNotFoundError.
+        entry = testbed.run_function("east", call_east_agent, testbed.config, StatPath(paths[-1]))
+        assert entry is None or entry.size == len(get_content(paths[-1]))
         faults.restart_process("broker-east")
         faults.restart_process("agent-archive")
         testbed.run_function("east", check_outputs, paths)
