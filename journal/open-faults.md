@@ -82,8 +82,6 @@ Many fixes have a regression test that was never seen to fail, or no second run 
 
 A model reviewed the checks that had been loosened. Each of these can hide a bug:
 
-- K59: `_is_refused_append` lets histories accept `recovered-` names.
-- K60: the simulator's user has an unlimited quota.
 - K62: `measure_reads` repeats the reads that had a failover, up to 80% of them, and counts none of their bytes.
 
 The disk audit's wait for leases (K58) and the changes to the planted defects (K61) are justified.

@@ -5,7 +5,6 @@ abandoned, may take effect later, but not after a change that started after its 
 """
 
 import math
-import re
 from collections import Counter, defaultdict
 from fnmatch import fnmatchcase
 
@@ -13,7 +12,6 @@ from tests.history.checks.disks import list_complete_sites
 from tests.history.checks.history import CLOCK_TOLERANCE, Violation, group_by
 from tests.history.content import (
     HEADER_SIZE,
-    compute_digest,
     compute_expected_digest,
     compute_expected_metadata,
     get_size,
@@ -119,30 +117,11 @@ def _check_register(changes, observations, scenario):
             yield Violation(rule, description, observation)
 
 
-def _is_refused_append(history, observation):
-    """A restore gives a `recovered-` name to an uncollected upload that lost a race: earlier lines, and one more."""
-    if not (match := re.fullmatch(rf"{OUTPUT_DIRECTORY}/recovered-\w{{16}}-(\d+)", observation.path)):
-        return False
-    path = f"{APPEND_DIRECTORY}/{match[1]}"
-    lines = max(
-        (read.lines or [] for read in history.list_events("read_lines") if read.path == path), key=len, default=[]
-    )
-    digests = [
-        compute_digest("".join(f"{line}\n" for line in [*lines[:count], append.line]).encode())
-        for append in history.list_events("append")
-        for count in range(len(lines) + 1)
-        if append.path == path and append.line not in lines[: count + 1]
-    ]
-    sizes = {digest.partition(":")[0] for digest in digests}
-    return observation.digest in digests or (observation.metadata or "").partition(":")[0] in sizes
-
-
 def check_observations(history):
     changes = list_changes(history)
     for path, observations in _list_observations(history, changes).items():
         # `check_results` and `check_appends` cover the others.
         if f"/{DIGESTS_PREFIX}" not in path and not path.startswith(APPEND_DIRECTORY):
-            observations = [each for each in observations if not _is_refused_append(history, each)]
             yield from _check_register(changes.get(path, []), observations, history.scenario)
 
 

@@ -60,7 +60,6 @@ def draw_config(generator):
         upload_timeout=generator.choice([8.0, 20.0]),
         grace_period=1.0,
         output_fraction=0.8,
-        output_quota=10**15,
     )
 
 
