@@ -4,7 +4,7 @@ import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 
 from tests.history.scenario import COLD_DATASET_INTERVAL
 
@@ -171,6 +171,8 @@ def build_schedule(scenario, mean_interval, kinds=None):
 
 
 def run_schedule(scenario, schedule, recorder, injector):
+    """Return each fault with the offset at which its undo ended."""
+
     def sleep_until(offset):
         time.sleep(max(0, scenario.start + offset - time.time()))
 
@@ -186,6 +188,7 @@ def run_schedule(scenario, schedule, recorder, injector):
             sleep_until(fault.offset + fault.duration)
             result["undone_at"] = time.time()
             injector.undo_fault(fault)
+        return time.time() - scenario.start
 
     started = []
     with ThreadPoolExecutor(32) as executor:
@@ -193,3 +196,14 @@ def run_schedule(scenario, schedule, recorder, injector):
             sleep_until(fault.offset - SNAPSHOT_AGE)
             predecessors = [future for other, future in started if _can_interfere(fault, other)]
             started.append((fault, executor.submit(run_fault, fault, predecessors)))
+    return [(fault, future.result()) for fault, future in started if not future.exception()]
+
+
+def run_periods(scenario, schedule, recorder, injector):
+    """Postpone the period after late faults, which would otherwise use up the time for repairs between site losses."""
+    delay = 0.0
+    for index, faults in itertools.groupby(schedule, lambda fault: fault.offset // PERIOD):
+        delayed_faults = [replace(fault, offset=fault.offset + delay) for fault in faults]
+        for fault, end_offset in run_schedule(scenario, delayed_faults, recorder, injector):
+            limit = DISK_LOSS_TIME if fault.fault in DISK_LOSS_KINDS else PERIOD - QUIET_TIME
+            delay = max(delay, end_offset - index * PERIOD - limit)

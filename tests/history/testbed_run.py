@@ -15,7 +15,7 @@ from tests.history.checks.durability import LEASE_LIFETIME, check_final_disks
 from tests.history.checks.history import History
 from tests.history.content import get_size
 from tests.history.disk_observer import DiskObserver
-from tests.history.fault_schedule import Fault, get_added_server, run_schedule
+from tests.history.fault_schedule import Fault, get_added_server, run_periods
 from tests.history.interfaces import COSTAGE_COMMAND, run_costage
 from tests.history.patches import disk_errors
 from tests.history.record import Recorder
@@ -208,7 +208,7 @@ class TestbedRun:
         with DiskObserver(Recorder(self._directory, "observer"), servers):
             for site in scenario.slots:
                 self._start_client(site, "load")
-            run_schedule(scenario, schedule, self._recorder, self)
+            run_periods(scenario, schedule, self._recorder, self)
             time.sleep(max(0, scenario.end - time.time()))
             has_recovered = self._wait_for_clients()
             if has_recovered and should_audit:
