@@ -14,13 +14,13 @@ from pathlib import Path
 from typing import Any
 
 import click
-import uvloop
 
 from costage.model.config import load_config, split_address
 from costage.model.durable import create_directory
 from costage.model.errors import UsageError
 from costage.model.processes import raise_descriptor_limit
 from costage.model.roles import get_roles
+from costage.protocol.event_loop import create_event_loop
 from costage.protocol.rpc_base import current_request_id
 
 SERVICE_MODULES = {
@@ -122,4 +122,5 @@ def command(role: str, config_path: Path, name: str | None, log_level: str) -> N
     raise_descriptor_limit()
     _restrict_data_directory(config_path, role, name)
     service_module = importlib.import_module(SERVICE_MODULES[role])
-    uvloop.run(_run_until_signal(service_module.run_service(config_path, name)))
+    with asyncio.Runner(loop_factory=create_event_loop) as runner:
+        runner.run(_run_until_signal(service_module.run_service(config_path, name)))

@@ -7,9 +7,8 @@ import threading
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
-import uvloop
-
 from costage.client.interrupts import Event
+from costage.protocol.event_loop import create_event_loop
 
 _ResultT = TypeVar("_ResultT")
 _SUSPENSION_TIMEOUT = 2.0
@@ -42,7 +41,7 @@ def get_io_loop() -> asyncio.AbstractEventLoop:
     """Return this process's I/O loop. It runs in a daemon thread, so it never delays the interpreter's exit."""
     process_id = os.getpid()
     if process_id not in _loops:
-        loop = uvloop.new_event_loop()
+        loop = create_event_loop()
         if _loops.setdefault(process_id, loop) is loop:
             threading.Thread(target=loop.run_forever, name="costage-io", daemon=True).start()
         else:
