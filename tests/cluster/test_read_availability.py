@@ -108,12 +108,15 @@ def test_isolated_site_reads_without_its_agent_broker_etcd_and_one_server(testbe
                 open_file(1, path).close()
             read_until_stopped(sizes, directory, open_file)
 
-    with run_readers(testbed, sizes, tmp_path, read_files) as wait_for_progress:
-        testbed.faults.partition_network("east")
-        for process in testbed.list_processes():
-            if process.role in ("agent", "broker", "etcd") or process.name == EAST_SERVERS[0]:
-                testbed.faults.kill_process(process.name)
-        wait_for_progress()
+    with run_readers(testbed, sizes, tmp_path / "reopening") as wait_for_best_effort_opens:
+        with run_readers(testbed, sizes, tmp_path, read_files) as wait_for_progress:
+            testbed.faults.partition_network("east")
+            for process in testbed.list_processes():
+                if process.role in ("agent", "broker", "etcd") or process.name == EAST_SERVERS[0]:
+                    testbed.faults.kill_process(process.name)
+            wait_for_progress()
+        # Opens without a reservation need an agent, so they resume once the fault has ended.
+        wait_for_best_effort_opens()
 
 
 def test_new_readers_use_another_agent(testbed, sizes, tmp_path):

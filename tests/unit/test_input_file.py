@@ -248,8 +248,10 @@ def measure_reads(session, monkeypatch):
     review_request, failovers = StallDetector.review_request, []
 
     def record_failover(detector, now, request):
+        health = request.health
+        ping_delay = health.get_ping_delay(now) if health.ping_ended_at > request.sent_at else 0.0
         if has_changed := review_request(detector, now, request):
-            failovers.append((request.health, now - min(request.sent_at, request.health.pinged_at)))
+            failovers.append((health, max(now - request.sent_at, ping_delay)))
         return has_changed
 
     def measure_reads(read, arguments):
