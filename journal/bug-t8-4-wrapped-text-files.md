@@ -9,6 +9,6 @@
 close what they wrap. The cache uploads without its mode.
 
 **Fix.** The cache file gets the `_dealloc_warn` hook that finalizers call first, and its mode reaches the upload. The codecs in
-fsspec's registry are wrapped, and close an output. A `zip://` file system that is closed only by its `__del__` still saves nothing, and warns.
+fsspec's registry are wrapped, and close an output. [Other wrappers](bug-fsspec-wrappers-lose-writes.md) followed.
 
 **Test.** `tests/cluster/test_client_acknowledgements.py`, `test_wrapped_text_file_is_saved_exactly_if_it_is_closed`.

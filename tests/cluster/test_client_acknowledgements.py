@@ -2,10 +2,13 @@
 
 import gc
 import gzip
+import io
 import os
 import pickle
 import resource
 import subprocess
+import sys
+import zipfile
 from unittest.mock import patch
 
 import fsspec
@@ -261,3 +264,91 @@ def test_tasks_truncation_does_not_undo_another_writers_save(testbed, path):
         return read_output(path)
 
     assert testbed.run_function("east", truncate_output) == b"rows, trailer+"
+
+
+ZIP_CHAINS = ["zip://{}::costage://{}", "zip://{}::simplecache::costage://{}", "simplecache::zip://{}::costage://{}"]
+
+
+def read_archive(path):
+    with zipfile.ZipFile(io.BytesIO(read_output(path))) as archive:
+        return {name: archive.read(name) for name in archive.namelist()}
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+@pytest.mark.parametrize("chain", ZIP_CHAINS)
+def test_zip_archive_is_saved_exactly_if_its_members_are_closed(testbed, path, chain):
+    def write_archives():
+        def open_member(mode="w"):
+            return fsspec.open(chain.format("a", path), "wt", zip={"mode": mode})
+
+        members = fsspec.open_files(chain.format("*", path), "wb", num=2, zip={"mode": "w"})
+        for member in members:
+            assert not fsspec.filesystem("costage").exists(path)
+            with member as file:
+                file.write(b"x")
+        with (member := open_member("a")) as file:
+            file.write("whole")
+        assert read_archive(path) == (expected := {"0": b"x", "1": b"x", "a": b"whole"})
+        with pytest.raises(ZeroDivisionError), open_member() as file:
+            file.write("part")
+            raise ZeroDivisionError
+        with pytest.warns(RuntimeWarning, match="was not saved"):
+            del file
+            open_member().open().write("part")
+            gc.collect()
+        assert read_archive(path) == expected
+
+    testbed.run_function("east", write_archives)
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache", "blockcache"])
+def test_caching_file_system_loses_no_write(testbed, path, cache):
+    def write_files():
+        filesystem = fsspec.filesystem(cache, target_protocol="costage", skip_instance_cache=True)
+        with filesystem.open(path, "wb", compression="gzip") as file:
+            file.write(b"whole")
+        assert gzip.decompress(read_output(path)) == b"whole"
+        save_output(path, b"1")
+        with filesystem.open(path, "ab") as file:
+            save_output(path, b"2", "ab")
+            file.write(b"3")
+        with filesystem.open(path, "r+b") as file:
+            file.write(b"0")
+        with pytest.raises(costage.ConflictError), filesystem.open(path, "r+b") as file:
+            save_output(path, b"4", "ab")
+            file.write(b"x")
+        with pytest.raises(FileExistsError), fsspec.open_files([f"{cache}::costage://{path}"], "xb") as files:
+            files[0].write(b"other")
+        assert read_output(path) == b"0234"
+        with fsspec.open_files([f"{cache}::costage://{path}"], "wt") as files:
+            files[0].write("new")
+        assert read_output(path) == b"new"
+
+    testbed.run_function("east", write_files)
+
+
+def test_block_cache_mixes_no_versions(testbed, path, tmp_path):
+    def read_versions():
+        for content in (b"old", b"new" * 2**21, b""):
+            save_output(path, content)
+            with fsspec.open(f"blockcache::costage://{path}", blockcache={"cache_storage": str(tmp_path)}) as file:
+                assert file.read() == content
+        save_output(path, gzip.compress(b"text"))
+        with fsspec.open(f"blockcache::costage://{path}", blockcache={"compression": "gzip"}) as file:
+            assert file.read() == b"text"
+
+    testbed.run_function("east", read_versions)
+
+
+@pytest.mark.parametrize("prefix", ["simplecache::", "zip://a::"])
+def test_unclosed_wrapped_file_fails_its_job_with_a_warning(testbed, path, tmp_path, prefix):
+    def run_job():
+        program = f"import fsspec; f = fsspec.open('{prefix}costage://{path}', 'wb', zip=dict(mode='w')).open()"
+        save_output(f"{path}.input", b"1")
+        command = [sys.executable, "-c", f"{program}; f.write(b'part')"]
+        job = costage.Client().submit(f"{path}.input", command, rate="1MB/s", directory=tmp_path)
+        assert job.wait(60).state == "failed"
+        assert b"so it was not saved" in b"".join(chunk.data for chunk in job.read_logs())
+        assert not fsspec.filesystem("costage").exists(path)
+
+    testbed.run_function("east", run_job)

@@ -21,12 +21,8 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
 from costage.access.entries import get_modification_time
-from costage.access.fsspec_wrappers import (
-    discard_unclosed_file,
-    find_committing_file,
-    refuse_interrupted_commit,
-    wrap_codecs,
-)
+from costage.access.fsspec_caches import refuse_interrupted_commit
+from costage.access.fsspec_wrappers import wrap_codecs
 from costage.client.client import Client
 from costage.client.copying import Copy, copy_file, describe_incomplete_output, download_file, request_recalls
 from costage.client.reservation_monitor import refuse_read
@@ -418,12 +414,6 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         refuse_interrupted_commit(lpath)
-        if cached_file := find_committing_file():
-            if discard_unclosed_file(cached_file):
-                self._client.session.fail_task(f"{cached_file.path} was not closed, so it was not saved")
-                return
-            if "x" in cached_file.mode:
-                options["mode"] = "create"
         if recursive:
             lpath, rpath = _expand_source_list(LocalFileSystem(), lpath, rpath, maxdepth)
         lpath, rpath = _resolve_target(local := LocalFileSystem(), lpath, self, rpath)

@@ -1,24 +1,25 @@
-"""Applies the rules for closing an output to fsspec's compressors and caches, which wrap it."""
+"""Applies the rules for closing an output to fsspec's compressors and ZIP archives, which wrap it."""
 
 import contextlib
 import io
-import warnings
-from collections.abc import Callable, Iterable
-from pathlib import Path
+from collections.abc import Callable
 from typing import Any
 
 from fsspec.compression import compr
-from fsspec.implementations.cached import LocalTempFile
+from fsspec.core import OpenFile, OpenFiles
+from fsspec.implementations.cached import CachingFileSystem
+from fsspec.implementations.zip import ZipFileSystem
 
-from costage.client.write.close_context import find_calling_frame, find_unwinding_error
+from costage.access.fsspec_caches import CachedOutput, get_output
+from costage.client.write.close_context import find_calling_frame
 from costage.client.write.output import OutputFile
 
 
 class _CompressedOutput(io.BufferedIOBase):
     """fsspec's compressors do not close the file that they wrap, and only its `close` saves an output."""
 
-    def __init__(self, file: OutputFile, compressor: Any) -> None:
-        self._file, self._compressor, self.name = file, compressor, file.name
+    def __init__(self, file: OutputFile | CachedOutput, compressor: Any, close_file: Callable[[], None]) -> None:
+        self._file, self._compressor, self._close_file, self.name = file, compressor, close_file, file.name
 
     def writable(self) -> bool:
         return True
@@ -37,10 +38,12 @@ class _CompressedOutput(io.BufferedIOBase):
 
     def close(self) -> None:
         self._compressor.close()
-        self._file.close()
+        self._close_file()
         super().close()
 
     def _dealloc_warn(self, source: object) -> None:
+        if self.closed:
+            return
         self._file._dealloc_warn(source)
         with contextlib.suppress(ValueError):  # The discarded file refuses the compressor's last bytes.
             self._compressor.close()
@@ -57,8 +60,8 @@ class _ClosingCodec:
 
     def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
         compressor = self._codec(file, *arguments, **options)
-        is_output = isinstance(file, OutputFile) and "r" not in options.get("mode", "r")
-        return _CompressedOutput(file, compressor) if is_output else compressor
+        is_output = isinstance(file, OutputFile | CachedOutput) and "r" not in options.get("mode", "r")
+        return _CompressedOutput(file, compressor, file.close) if is_output else compressor
 
 
 def wrap_codecs() -> None:
@@ -68,33 +71,41 @@ def wrap_codecs() -> None:
             compr[name] = _ClosingCodec(codec)
 
 
-def _record_finalization(file: LocalTempFile, wrapper: object) -> None:
-    file.was_garbage_collected = True
-    file.fh._dealloc_warn(wrapper)
+class _ZipOutputFileSystem(ZipFileSystem):  # type: ignore[misc]
+    """The archive of a URL for `fsspec.open` or `open_files`. fsspec would close it only at garbage collection."""
+
+    unclosed_paths: set[str]
+
+    def _open(self, path: str, mode: str = "rb", **options: Any) -> Any:
+        def close_member() -> None:
+            if self.output.check_close_context():
+                self.unclosed_paths.discard(self._strip_protocol(path))
+                if not self.unclosed_paths:
+                    self.close()
+
+        member = super()._open(path, mode, **options)
+        return member if "r" in mode else _CompressedOutput(self.fo, member, close_member)
+
+    def close(self) -> None:
+        if self.output.closed:
+            self.zip.fp = None  # A discarded output cannot take the central directory.
+        self.zip.close()
+        self.fo.close()
 
 
-# A text wrapper that is garbage collected calls this before `close`. Nothing else tells that from a deliberate one.
-LocalTempFile._dealloc_warn = _record_finalization
+_initialize_open_files = OpenFiles.__init__
 
 
-def find_committing_file() -> LocalTempFile | None:
-    """Return the file of `simplecache::` or `filecache::` whose `close` has called this."""
-    frame = find_calling_frame("LocalTempFile.commit")
-    return frame.f_locals["self"] if frame else None
+def _track_zip_members(files: OpenFiles, *arguments: Any, **options: Any) -> None:
+    _initialize_open_files(files, *arguments, **options)
+    archive = files.fs.fs if isinstance(files.fs, CachingFileSystem) else files.fs
+    owns_file = type(archive) is ZipFileSystem and isinstance(archive.of, OpenFile)
+    if owns_file and (output := get_output(archive.fo)) and find_calling_frame("open_files"):
+        archive.__class__, archive.output = _ZipOutputFileSystem, output
+        archive.unclosed_paths = {archive._strip_protocol(file.path) for file in files}
+        instances = type(files.fs)._cache
+        for key in [key for key, instance in instances.items() if instance is files.fs]:
+            del instances[key]  # The next open of the URL would get the closed archive.
 
 
-def discard_unclosed_file(file: LocalTempFile) -> bool:
-    """Discard `file` if only garbage collection has closed it, and return whether it has."""
-    if "was_garbage_collected" not in vars(file):
-        return False
-    Path(file.name).unlink(missing_ok=True)
-    warnings.warn(f"{file.path} was not closed, so it was not saved", RuntimeWarning, stacklevel=1)
-    return True
-
-
-def refuse_interrupted_commit(local_paths: Iterable[str]) -> None:
-    """`simplecache::` and `filecache::` upload their copies also when an exception has ended the `with` block."""
-    if (error := find_unwinding_error()) and find_calling_frame("LocalTempFile.commit", ".commit_many"):
-        for path in local_paths:
-            Path(path).unlink(missing_ok=True)  # The cache would serve the partial content to readers.
-        raise error
+OpenFiles.__init__ = _track_zip_members

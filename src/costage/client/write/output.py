@@ -101,14 +101,19 @@ class OutputFile(io.BufferedIOBase):
 
     def close(self) -> None:
         """Save the file at two sites. The return is the acknowledgement."""
+        if self.check_close_context():
+            self._complete_output()
+
+    def check_close_context(self) -> bool:
+        """Return whether the caller is a deliberate `close`. Otherwise discard the file, and re-raise any exception."""
         error = find_unwinding_error()
         if error is not None and error is not self._error_at_open and not self.closed:
             self._handle_exception(error)
             raise error
         if find_calling_frame(_FINALIZER_NAME) in (None, self._finalizer_at_open):
-            self._complete_output()
-        else:
-            self._discard_with_warning("was closed only by garbage collection")
+            return True
+        self._discard_with_warning("was closed only by garbage collection")
+        return False
 
     def _handle_exception(self, error: BaseException) -> None:
         if isinstance(error, Exception):

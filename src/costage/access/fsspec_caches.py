@@ -1,0 +1,154 @@
+"""Applies the rules for outputs to fsspec's caching file systems. Caches of other file systems stay unchanged."""
+
+import contextlib
+import shutil
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from fsspec import AbstractFileSystem
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
+
+from costage.client.write.close_context import find_calling_frame, find_unwinding_error
+from costage.client.write.output import OutputFile
+
+_CHUNK_SIZE = 1 << 20
+
+
+def _get_target(filesystem: AbstractFileSystem) -> AbstractFileSystem:
+    return _get_target(filesystem.fs) if isinstance(filesystem, CachingFileSystem) else filesystem
+
+
+def _is_backed_by_costage(filesystem: AbstractFileSystem) -> bool:
+    target = _get_target(filesystem)
+    return _is_backed_by_costage(target.fs) if target.protocol == "dir" else bool(target.protocol == "costage")
+
+
+class CachedOutput(LocalTempFile):  # type: ignore[misc]
+    """A writable file of `simplecache::` or `filecache::`. It has a local name, and saves through an `OutputFile`."""
+
+    output: OutputFile
+
+    def __init__(self, fs: AbstractFileSystem, path: str, fn: str, mode: str = "wb", **options: Any) -> None:
+        output = _get_target(fs).open(path, mode.replace("t", "").replace("b", "") + "b")
+        with open(fn, "wb") as local_file:  # The cache may have an earlier version.
+            output.seek(0)
+            shutil.copyfileobj(output, local_file)
+        super().__init__(fs, path, fn, mode.replace("x", "w"), **options)
+        self.output, self._local_path = output, Path(fn)
+
+    def close(self) -> None:
+        """As with an `OutputFile`, a failed call may be repeated."""
+        if self.closed:
+            return
+        is_saved = False
+        try:
+            if self.output.check_close_context() and not self.output.closed:
+                self._copy_changes()
+                self.output.close()
+                is_saved = True
+        finally:
+            self.closed: bool = self.output.closed
+            if self.closed and not is_saved:
+                self._discard_local_file()
+
+    def _copy_changes(self) -> None:
+        """Skip the unchanged prefix, so that an append stays one."""
+        try:
+            self.fh.close()
+            with open(self.fn, "rb") as local_file:
+                offset = self.output.seek(0)
+                while (chunk := self.output.read(_CHUNK_SIZE)) and local_file.read(len(chunk)) == chunk:
+                    offset += len(chunk)
+                if chunk:
+                    self.output.truncate(offset)
+                self.output.seek(local_file.seek(offset))
+                shutil.copyfileobj(local_file, self.output)
+        except OSError:
+            self.output._discard_spool()
+            raise
+
+    def _discard_local_file(self) -> None:
+        self.closed = True
+        self._local_path.unlink(missing_ok=True)  # The cache would serve the partial content to readers.
+        self.fh.close()
+
+    def discard(self) -> None:
+        self.output.abort()
+        self._discard_local_file()
+
+    def _dealloc_warn(self, source: object) -> None:
+        if "output" in vars(self) and not self.closed:
+            self.output._dealloc_warn(source)
+            self._discard_local_file()
+
+    def __reduce__(self) -> Any:
+        self.is_shared = True
+        return super().__reduce__()
+
+    def __del__(self) -> None:
+        if "is_shared" in vars(self):  # The unpickled copy continues the local file, and uploads it.
+            self.output._discard_spool()
+        else:
+            self._dealloc_warn(self)
+
+
+def get_output(file: object) -> OutputFile | None:
+    return file.output if isinstance(file, CachedOutput) else file if isinstance(file, OutputFile) else None
+
+
+def _get_archive_file(filesystem: AbstractFileSystem) -> Any:
+    """Return the file below a ZIP file system, if that is an output."""
+    file = getattr(_get_target(filesystem), "fo", None)
+    return file if get_output(file) else None
+
+
+def refuse_interrupted_commit(local_paths: Iterable[str]) -> None:
+    """An unpickled cache file uploads its content also when an exception has ended the `with` block."""
+    if (error := find_unwinding_error()) and find_calling_frame("LocalTempFile.commit"):
+        for path in local_paths:
+            Path(path).unlink(missing_ok=True)
+        raise error
+
+
+def _create_cache_file(file_type: type, fs: AbstractFileSystem, *arguments: Any, **options: Any) -> Any:
+    # An unpickled file, which gets `fn` by position, continues the local file. A transaction uploads its files itself.
+    is_output = "fn" in options and options.get("autocommit", True) and _is_backed_by_costage(fs)
+    return object.__new__(CachedOutput if is_output else file_type)
+
+
+def _discard_enclosing_output(file: LocalTempFile, wrapper: object) -> None:
+    """A text wrapper that is garbage collected calls this before `close`. `file` may be a member of a ZIP output."""
+    if not file.closed and (archive_file := _get_archive_file(file.fs)):
+        archive_file._dealloc_warn(wrapper)
+        file.autocommit = False
+    file.fh._dealloc_warn(wrapper)
+
+
+_commit_many = WholeFileCacheFileSystem.commit_many
+_open_block_cache = CachingFileSystem._open
+
+
+def _commit_files(cache: WholeFileCacheFileSystem, files: list[LocalTempFile]) -> None:
+    """fsspec would first upload the files without their buffered bytes, and whatever their mode."""
+    if not (any(map(get_output, files)) or _get_archive_file(cache)):
+        _commit_many(cache, files)
+        return
+    with contextlib.ExitStack() as stack:
+        for file in reversed(files):
+            stack.callback(Path(file.fn).unlink, missing_ok=True)
+            stack.callback(file.close)
+
+
+def _open_without_block_cache(cache: CachingFileSystem, path: str, mode: str = "rb", *args: Any, **options: Any) -> Any:
+    """`blockcache::` would mix the blocks of two versions of a file, and apply an update only to its local copy."""
+    if not _is_backed_by_costage(cache):
+        return _open_block_cache(cache, path, mode, *args, **options)
+    compression = cache.compression if mode == "rb" else None
+    return cache.fs.open(cache._strip_protocol(path), mode, compression=compression, **options)
+
+
+LocalTempFile.__new__ = staticmethod(_create_cache_file)
+LocalTempFile._dealloc_warn = _discard_enclosing_output
+WholeFileCacheFileSystem.commit_many = _commit_files
+CachingFileSystem._open = _open_without_block_cache
