@@ -7,7 +7,7 @@ put` to one name and ignored its exit status.
 
 **Cause.** Runs were compared only for `--output` matches. A name in use counted as a lost race for a lock.
 
-**Fix.** Clients log their saves, renames and removals for the supervisor, which compares the runs. A refused `put`
+**Fix.** The broker knows [which run saved an output](bug-r6-5-equal-saved-results.md), and refuses a later run's overwrite. A refused `put`
 leaves a marker unless its data is saved.
 
 **Test.** `test_run_keeps_what_an_earlier_run_has_saved`,
@@ -15,6 +15,6 @@ leaves a marker unless its data is saved.
 
 **Cost.** A scratch output in the job's directory must be removed by the run that saves it.
 
-**Open.** A gateway does not see the job directory, so saves over HTTPS are not compared. A run that overwrites its own
+**Open.** A run that overwrites its own
 task's local file makes the same system calls as a correct one with a log or a scratch file, so only `--output` can
 declare that file a result.

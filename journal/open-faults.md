@@ -10,11 +10,10 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
 | R4-2 | A task destroys a finished task's local file. It then loses its supervisor, or is stopped in a job with `--output` or in a later attempt. `retry --exclude` of all its files completes the job. | `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` |
 | K9, K3 | Tasks overwrite each other's local file that has a hidden name, is below `__pycache__`, ends with `.lock`, is outside the submit directory and its links, or is opened by Docker's daemon or io_uring. The job completes. | `test_tasks_do_not_overwrite_a_hidden_local_file` |
-| T8-8 | A task's `{file}` runs overwrite its own local file, or its own output over HTTPS. The job completes. | |
+| T8-8 | A task's `{file}` runs overwrite its own local file. The job completes. | |
 | K1 | A mount reaches no broker for 15 s while it holds a lock, and another mount saves the file. `close` fails with `EIO`, which a shell outside a job ignores. | |
 | R6-8 | Two mounts guard an update with `flock` on a directory. Both get the lock, and an update is lost. Reproduced. | `test_lock_on_a_directory_excludes_another_mount` |
 | R6-11 | SQLite with `synchronous=OFF` commits on the mount and stays open. After 10 s another mount gets the lock and saves, and the first commit is lost. Reproduced. | |
-| R6-5 | A task's `{file}` runs replace one directly saved output with equal bytes. The job completes with one result. Reproduced. | |
 
 ## Wrong answers
 
@@ -44,7 +43,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | `test_search_without_any_later_state_ends_on_full_disks` |
 | K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md), or at a restore. | `test_replaced_output_stays_readable_while_its_lease_is_renewed` |
 | T3-3 | A host is drained in a full cache, and no other site has space. The drain waits, with overfull servers. | `test_drain_without_space_overfills_no_server` |
-| R6-6 | `costage put -` in a task is refused by an output with equal bytes. The job fails. Reproduced; the fix of T8-8 caused it. | |
 | R6-10 | `( flock -n 9 \|\| exit 1; ... ) 9> LOCK` fails on the mount. The lock file stays incomplete, so `flock LOCK` cannot open it. Reproduced. | |
 | R6-12 | Two mounts insert into one SQLite database at once. Some fail with `SQLITE_READONLY`. Reproduced. | |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |

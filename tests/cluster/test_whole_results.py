@@ -577,10 +577,13 @@ def test_refused_update_fails_its_job_unless_the_program_only_reads(testbed, tmp
 @pytest.mark.parametrize(
     ("script", "expected_code"),
     [
-        ("md5sum {file} > sum", "output_overwritten"),
-        ("md5sum {file} > new; mv new sum", "output_overwritten"),
-        ("md5sum {file} | tee -a sums > new; mv new $(basename {file}); echo constant > configuration", ""),
+        ("md5sum {file} > sum", "output_failed"),
+        ("md5sum {file} > new; mv new sum", "output_failed"),
+        ("echo >> log; wc -c < {file} > size", "output_failed"),
+        (f"{SEND_HTTP} PUT $COSTAGE_OUTPUT_DIRECTORY/name {{file}}", "output_failed"),
+        ("echo > new; md5sum {file} | tee -a sums > new; mv new $(basename {file}); test -e cuts || echo > cuts", ""),
     ],
+    ids=["truncation", "rename", "equal bytes", "HTTPS", "distinct names"],
 )
 def test_run_keeps_what_an_earlier_run_has_saved(testbed, tmp_path, script, expected_code):
     script = f"cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY; {script}"
@@ -589,7 +592,8 @@ def test_run_keeps_what_an_earlier_run_has_saved(testbed, tmp_path, script, expe
 
 
 @pytest.mark.parametrize(
-    ("source", "expected_code"), [("$COSTAGE_FILE_LIST", "output_failed"), ("-", "output_failed"), ("constant", "")]
+    ("source", "expected_code"),
+    [("$COSTAGE_FILE_LIST", "output_failed"), ("-", "output_failed"), ("constant", ""), ("- < constant", "")],
 )
 def test_put_to_a_name_in_use_fails_the_job_unless_its_data_is_saved(testbed, tmp_path, source, expected_code):
     (tmp_path / "constant").write_text("1")

@@ -2,10 +2,10 @@
 
 import contextlib
 import os
-import shutil
 import stat
 from collections.abc import Iterator
 from pathlib import Path
+from typing import IO
 
 import click
 
@@ -14,18 +14,31 @@ from costage.cli._files import complete_any_path
 from costage.client.client import Client
 from costage.client.copying import COPY_BUFFER_SIZE, mark_unsaved_copies, plan_upload
 from costage.client.write.output import upload_file
+from costage.model.checksums import Hasher
 from costage.model.errors import PathExistsError
 from costage.protocol.unfinished_outputs import mark_output
 
 
 @contextlib.contextmanager
-def _record_lost_stream(client: Client, path: str) -> Iterator[None]:
+def _read_stream(client: Client, source: IO[bytes], path: str) -> Iterator[Iterator[bytes]]:
+    """Yield the chunks of `source`. If `path` exists, fail the caller's task unless they are empty or equal to it."""
+    hasher, size = Hasher(), 0
+
+    def iterate_chunks() -> Iterator[bytes]:
+        nonlocal size
+        while data := source.read(COPY_BUFFER_SIZE):
+            hasher.update(data)
+            size += len(data)
+            yield data
+
     try:
-        yield
+        yield (chunks := iterate_chunks())
     except PathExistsError:
-        # An empty output is a lock or a marker.
-        if (task_index := client.session.get_task_index()) is not None and (entry := client.stat(path)).size:
-            mark_output(entry.path, task_index)
+        if (task_index := client.session.get_task_index()) is not None:
+            entry = client.stat(path)
+            is_longer = any(size > entry.size for _ in chunks)
+            if is_longer or (size and (size, hasher.get_checksum()) != (entry.size, entry.checksum)):
+                mark_output(entry.path, task_index)
         raise
 
 
@@ -44,10 +57,11 @@ def command(sources: tuple[Path, ...], path: str, recursive: bool, overwrite: bo
     if len(sources) == 1 and (str(local) == "-" or local.is_fifo() or local.is_char_device()):
         with (
             click.open_file(local, "rb") as source,
-            _record_lost_stream(client, path),
+            _read_stream(client, source, path) as chunks,
             client.open(path, "wb" if overwrite else "xb") as output,
         ):
-            shutil.copyfileobj(source, output, COPY_BUFFER_SIZE)
+            for data in chunks:
+                output.write(data)
             if os.fstat(source.fileno()).st_mode & stat.S_ISVTX:
                 output.fsync()
                 output.abort()

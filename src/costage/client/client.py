@@ -171,14 +171,16 @@ class Client:
 
     def remove_outputs(self, paths: Iterable[PathArgument]) -> None:
         """Remove many outputs, in batches. After an error, the earlier batches stay removed."""
+        task_index, run_index = self.session.get_task_index(), self.session.get_run_index()
         for batch in split_batches(list(dict.fromkeys(map(_normalize_argument, paths)))):
-            self.session.call(user_api.RemoveOutputs(batch, self.session.get_task_index()))
+            self.session.call(user_api.RemoveOutputs(batch, task_index, run_index))
             for path in batch:
                 unmark_output(path, get_task_index(get_worker_id()))
 
     def rename_output(self, path: PathArgument, new_path: PathArgument, *, overwrite: bool = False) -> None:
         paths = _normalize_argument(path), _normalize_argument(new_path)
-        self.session.call(user_api.RenameOutput(*paths, overwrite, task_index=self.session.get_task_index()))
+        task_index, run_index = self.session.get_task_index(), self.session.get_run_index()
+        self.session.call(user_api.RenameOutput(*paths, overwrite, task_index=task_index, run_index=run_index))
 
     def share_output(
         self, path: PathArgument, *, user: str | None = None, group: str | None = None, remove: bool = False

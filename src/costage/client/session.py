@@ -15,7 +15,7 @@ from typing import Any
 
 import msgspec
 
-from costage.client.worker_share import get_task_index, get_worker_id
+from costage.client.worker_share import get_run_index, get_task_index, get_worker_id
 from costage.model.config import load_config
 from costage.model.errors import (
     AccessDeniedError,
@@ -30,10 +30,10 @@ from costage.model.errors import (
 )
 from costage.model.imports import deferred_import_lock
 from costage.protocol.conditions import Revision
-from costage.protocol.incidents import CHANGE_LOG_VARIABLE, record_incident
+from costage.protocol.incidents import record_incident
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
-from costage.protocol.token_discovery import discover_token, split_task_token, validate_token_syntax
+from costage.protocol.token_discovery import discover_token, parse_run_index, split_task_token, validate_token_syntax
 
 REFUSAL_ERRORS = (AccessDeniedError, AuthenticationError, QuotaExceededError, ReservationRevokedError)
 DEFAULT_CALL_TIMEOUT = 30.0
@@ -113,9 +113,9 @@ class Session:
             self.config.get_site(self.site)
         self._explicit_site = site
         self._explicit_token = token
-        self.token, self._token_task_index = split_task_token(
-            discover_token() if token is None else validate_token_syntax(token, "the token argument")
-        )
+        task_token = discover_token() if token is None else validate_token_syntax(token, "the token argument")
+        self.token, self._token_task_index = split_task_token(task_token)
+        self._token_run_index = parse_run_index(task_token)
         claims = _decode_claims(self.token)
         self.job_id = claims.costage[0]
         self._nearest_site = self.site or self.config.get_user(claims.sub).site
@@ -143,6 +143,10 @@ class Session:
         task_index = get_task_index(get_worker_id()) if is_worker else None
         return self._token_task_index if task_index is None else task_index
 
+    def get_run_index(self) -> int:
+        """Return how many runs of a `{file}` command have preceded the caller's in its task."""
+        return self._token_run_index or get_run_index(self.get_task_index())
+
     def call(
         self, request: Request[ReplyT], *, timeout: float = DEFAULT_CALL_TIMEOUT, site: str | None = None
     ) -> ReplyT:
@@ -161,11 +165,9 @@ class Session:
                     causes = "; ".join(failures.values())
                     raise UnavailableError(f"no agent completed {type(request).__name__} in {timeout:.3g} s: {causes}")
                 try:
-                    reply = self._call_conditionally(
+                    return self._call_conditionally(
                         address, request, min(attempt_timeout * round_number, remaining_time)
                     )
-                    self._log_output_changes(request)
-                    return reply
                 except TaskOverwriteError as error:
                     self.fail_task(str(error))
                     raise
@@ -184,13 +186,6 @@ class Session:
         except REFUSAL_ERRORS as error:
             self.fail_task(str(error))
             raise
-
-    def _log_output_changes(self, request: Request[ReplyT]) -> None:
-        if CHANGE_LOG_VARIABLE in os.environ and isinstance(request, ConditionalRequest):
-            with deferred_import_lock:
-                from costage.protocol.output_changes import log_output_changes
-
-            log_output_changes(request, self.get_task_index())
 
     def fail_task(self, message: str) -> None:
         """ROOT continues after a failed `unlink`, and `curl` exits with 0 after an error status."""

@@ -25,10 +25,21 @@ UNKNOWN_CALLER_ID = -1
 
 _tasks: dict[int, tuple[int, frozenset[str]]] = {}
 """In a job's mount: by worker index, the index and the files of the running task. Otherwise a task is a share."""
+_run_indexes: dict[int | None, int] = {}
+"""In a job's mount: by task index, the latest run of a `{file}` command."""
 
 
 def assign_task(worker_index: int, task_index: int, paths: list[str]) -> None:
     _tasks[worker_index] = task_index, frozenset(paths)
+    _run_indexes.pop(task_index, None)
+
+
+def assign_run(task_index: int, run_index: int) -> None:
+    _run_indexes[task_index] = run_index
+
+
+def get_run_index(task_index: int | None) -> int:
+    return _run_indexes.get(task_index, 0)
 
 
 def get_task_index(worker_id: WorkerId | int) -> int | None:

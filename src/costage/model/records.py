@@ -243,6 +243,8 @@ class Output(Record, frozen=True):
     """A recovery found neither its data nor evidence of its removal."""
     task_runs: tuple[TaskRuns, ...] = ()
     """Whose data this version has. Empty if that is only the run that saved it."""
+    first_run_index: int = 0
+    """Of the runs of a `{file}` command in task `task_index`, the first one whose data this version has."""
 
     @property
     def named_at(self) -> float:

@@ -11,8 +11,6 @@ from typing import Literal
 import msgspec
 
 INCIDENT_FILE_VARIABLE = "COSTAGE_INCIDENT_FILE"
-CHANGE_LOG_VARIABLE = "COSTAGE_TASK_LOGS_CHANGES"
-"""Set if the supervisor reads the log of `output_changes`."""
 _FILE_SIZE_MAX = 64 * 1024
 _MESSAGE_LENGTH_MAX = 2000
 

@@ -11,12 +11,22 @@ TASK_SEPARATOR = "~"
 """Valid in a bearer token and in a URL, but not in a JSON Web Token."""
 TASK_TOKEN_SUFFIX, LIBRARY_COPY_SUFFIX = ".task-token", ".library"
 """The library reads a copy of a task's token file, so that a read of the original identifies an HTTPS client."""
+_TASK_SUFFIX = re.compile(rf"(?:{TASK_SEPARATOR}(?P<run>[0-9]{{1,9}}))?{TASK_SEPARATOR}(?P<task>[0-9]{{1,9}})\Z")
+
+
+def format_task_suffix(task_index: int, run_index: int) -> str:
+    return f"{TASK_SEPARATOR}{run_index}" * bool(run_index) + f"{TASK_SEPARATOR}{task_index}"
 
 
 def split_task_token(token: str) -> tuple[str, int | None]:
     """Return the signed token, and the task index that a supervisor appended. The index grants no access."""
-    match = re.fullmatch(rf"(.*){TASK_SEPARATOR}([0-9]{{1,9}})", token)
-    return (match[1], int(match[2])) if match else (token, None)
+    match = _TASK_SUFFIX.search(token)
+    return (token[: match.start()], int(match["task"])) if match else (token, None)
+
+
+def parse_run_index(token: str) -> int:
+    match = _TASK_SUFFIX.search(token)
+    return int(match["run"] or 0) if match else 0
 
 
 def validate_token_syntax(token: str, source: str) -> str:

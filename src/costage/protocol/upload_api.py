@@ -37,6 +37,8 @@ class UploadSpec(msgspec.Struct, frozen=True):
     """The version that the upload must replace, or `ABSENT_CONTENT_ID`."""
     discards_unread_bytes: bool = False
     """The upload counts as an overwrite between tasks, although it has `expected_content_id`."""
+    run_index: int = 0
+    """The run of a `{file}` command, within its task."""
 
     @property
     def is_update(self) -> bool:

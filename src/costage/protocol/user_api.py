@@ -190,6 +190,7 @@ class RemoveOutput(ChangeRequest[None], frozen=True):
     path: str
     expected_content_id: int | None = None
     task_index: int | None = None
+    run_index: int = 0
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.path)]
@@ -200,6 +201,7 @@ class RemoveOutputs(ChangeRequest[None], frozen=True):
 
     paths: tuple[str, ...]
     task_index: int | None = None
+    run_index: int = 0
 
     def list_subjects(self) -> list[str]:
         check_batch_length(self.paths)
@@ -223,6 +225,7 @@ class RenameOutput(ChangeRequest[None], frozen=True):
     task_index: int | None = None
     expected_target_id: int | None = None
     """The content id that `new_path` must have."""
+    run_index: int = 0
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.path), get_output_subject(self.new_path)]

@@ -17,7 +17,7 @@ class Reservation(msgspec.Struct, frozen=True):
     notices: tuple[Notice, ...]
 
 
-class TaskStart(msgspec.Struct, frozen=True):
+class TaskStart(msgspec.Struct, frozen=True, tag=True):
     """What a supervisor tells its mount before a task starts."""
 
     worker_index: int
@@ -26,6 +26,13 @@ class TaskStart(msgspec.Struct, frozen=True):
     paths: list[str]
     next_paths: list[str]
     """The files of the task that the worker will probably run next."""
+
+
+class RunStart(msgspec.Struct, frozen=True, tag=True):
+    """What a supervisor tells its mount before a `{file}` command runs on a further file of its task."""
+
+    task_index: int
+    run_index: int
 
 
 class WatchReservation(Request[Reservation], frozen=True):

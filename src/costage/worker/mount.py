@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from costage.protocol.worker_api import TaskStart
+from costage.protocol.worker_api import RunStart, TaskStart
 from costage.worker.errors import ShareError
 
 MAX_MOUNT_RATE = 50e6
@@ -36,8 +36,8 @@ class Mount:
             )
         self._lock = threading.Lock()
 
-    def announce_task(self, start: TaskStart) -> None:
-        """Return once the mount attributes the worker's requests to the task."""
+    def announce_task(self, start: TaskStart | RunStart) -> None:
+        """Return once the mount attributes the worker's requests to the task or run."""
         assert self._process.stdin and self._process.stdout
         with self._lock, contextlib.suppress(BrokenPipeError):
             self._process.stdin.write(msgspec.json.encode(start) + b"\n")

@@ -21,10 +21,10 @@ from costage.client.counters import COUNTER_DIRECTORY_VARIABLE
 from costage.model.durable import sync_directory
 from costage.model.jobs import NOTICE_PERIOD, STARVATION_CODE, Notice, format_notice
 from costage.model.linux import become_subreaper
-from costage.model.shares import list_placeholders, needs_mount
-from costage.protocol.incidents import CHANGE_LOG_VARIABLE, INCIDENT_FILE_VARIABLE, read_first_incident
+from costage.model.shares import needs_mount
+from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
 from costage.protocol.unfinished_outputs import find_unfinished_output
-from costage.protocol.worker_api import Reservation, TaskStart
+from costage.protocol.worker_api import Reservation, RunStart, TaskStart
 from costage.worker.collisions import TaskWrites
 from costage.worker.command import expand_commands
 from costage.worker.errors import OverwriteError, ShareError
@@ -90,8 +90,6 @@ class WorkerSupervisor:
         for share in shares:
             self._meter.add_share(share, self._workers[share.index].reaper_id)
         self._environment = launch.environment | {COUNTER_DIRECTORY_VARIABLE: str(self._meter.directory.path)}
-        if "file" in list_placeholders(launch.command) and any(len(task.paths) > 1 for task in launch.shares):
-            self._environment[CHANGE_LOG_VARIABLE] = "1"
         # Otherwise `load_first_blocks` would leave a counter directory of its own behind.
         os.environ[COUNTER_DIRECTORY_VARIABLE] = str(self._meter.directory.path)
         self._gateway_monitor = None
@@ -148,7 +146,7 @@ class WorkerSupervisor:
             INCIDENT_FILE_VARIABLE: str(self._mount_incident_path),
         }
         directories = [f"--output-directory={self._launch.output_directory}/{share.index}" for share in shares]
-        options = ["--has-tasks"] if self._queue else directories
+        options = ["--has-tasks", *([] if self._queue else directories)]
         for share in shares:
             options += ["--share", *map(str, (self._workers[share.index].reaper_id, share.index, share.thread_count))]
         return Mount(environment, log_path, options)
@@ -384,12 +382,12 @@ class WorkerSupervisor:
             environment["COSTAGE_MOUNT"] = self._mounts[worker_index].directory
         stdout_path, stderr_path = (str(self._directory.get_log_path(task.index, stream)) for stream in STREAMS)
         is_private = bool(self._launch.output_globs)
-        if CHANGE_LOG_VARIABLE in environment:
-            from costage.worker.saved_overwrites import detect_saved_overwrites  # Imports the upload protocol.
-
-            commands = detect_saved_overwrites(commands, self._directory, task.index, self._launch.output_directory)
-        for arguments in commands:
+        for run_index, arguments in enumerate(commands):
             self._processes.raise_if_stopping()
+            if run_index:
+                self._tokens.write_token(worker_index, task.index, run_index)
+                if self._mounts:
+                    self._mounts[worker_index].announce_task(RunStart(task.index, run_index))
             request = CommandRequest(
                 arguments, str(directory), environment, stdout_path, stderr_path, is_private, task.index
             )

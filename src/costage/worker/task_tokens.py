@@ -5,7 +5,7 @@ import threading
 import time
 from pathlib import Path
 
-from costage.protocol.token_discovery import LIBRARY_COPY_SUFFIX, TASK_SEPARATOR, TASK_TOKEN_SUFFIX
+from costage.protocol.token_discovery import LIBRARY_COPY_SUFFIX, TASK_TOKEN_SUFFIX, format_task_suffix
 from costage.worker.inotify import IN_ACCESS, IN_ONESHOT, Inotify
 from costage.worker.job_directory import JobDirectory
 
@@ -17,7 +17,7 @@ class TaskTokens:
 
     def __init__(self, directory: JobDirectory) -> None:
         self._directory = directory
-        self._task_indexes: dict[int, int] = {}
+        self._task_suffixes: dict[int, str] = {}
         """By worker index."""
         self._renewed_at = time.monotonic()
         self._lock = threading.RLock()
@@ -32,15 +32,15 @@ class TaskTokens:
     def _get_path(self, worker_index: int, suffix: str = "") -> Path:
         return self._directory.run_path / f"worker{worker_index}{TASK_TOKEN_SUFFIX}{suffix}"
 
-    def write_token(self, worker_index: int, task_index: int) -> Path:
+    def write_token(self, worker_index: int, task_index: int, run_index: int = 0) -> Path:
         with self._lock:
             self._record_reads()
-            self._task_indexes[worker_index] = task_index
-            self._write_files(worker_index, is_new_task=True)
+            self._task_suffixes[worker_index] = format_task_suffix(task_index, run_index)
+            self._write_files(worker_index, is_new_task=not run_index)
             return self._get_path(worker_index)
 
     def _write_files(self, worker_index: int, *, is_new_task: bool) -> None:
-        token = f"{self._directory.token_path.read_text()}{TASK_SEPARATOR}{self._task_indexes[worker_index]}"
+        token = self._directory.token_path.read_text() + self._task_suffixes[worker_index]
         for path in (self._get_path(worker_index), self._get_path(worker_index, LIBRARY_COPY_SUFFIX)):
             (temporary_path := Path(f"{path}.new")).touch(mode=0o600)
             temporary_path.write_text(token)
@@ -69,5 +69,5 @@ class TaskTokens:
             self._renewed_at = time.monotonic()
             with self._lock, contextlib.suppress(OSError):
                 self._record_reads()
-                for worker_index in self._task_indexes:
+                for worker_index in self._task_suffixes:
                     self._write_files(worker_index, is_new_task=False)

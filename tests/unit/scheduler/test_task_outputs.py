@@ -208,6 +208,21 @@ def append_as_tasks(attempt, name, *task_indexes):
         attempt.save_file(name, overwrite=True, task_index=index, **fields)
 
 
+def test_run_cannot_destroy_the_data_of_an_earlier_run(model):
+    attempt, run = Attempt(model), {"task_index": 0, "run_index": 1}
+    base = attempt.save_file("1/0/part", task_index=0)
+    attempt.save_file("1/0/part", overwrite=True, size=101, expected_content_id=base.content_id, **run)
+    attempt.call(RenameOutput(base.path, path := f"{ROOT}/1/0/rows", False, **run))
+    attempt.save_file("checkpoint", task_index=0)
+    for name in ("checkpoint", "1/0/new", "1/0/new"):
+        attempt.save_file(name, overwrite=True, **run)
+    for request in (RemoveOutput(path, **run), RenameOutput(f"{ROOT}/1/0/new", path, True, **run)):
+        with pytest.raises(TaskOverwriteError, match="earlier run"):
+            attempt.call(request)
+    with pytest.raises(TaskOverwriteError, match="earlier run"):
+        attempt.save_file("1/0/rows", overwrite=True, **run)
+
+
 def lose_last_task(attempt):
     attempt.model.sites["east"].runs.clear()
     attempt.report_state(JobState.FAILED, reason_code=TASKS_LOST_CODE, failed_worker_indexes=(1,))

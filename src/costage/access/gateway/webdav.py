@@ -84,7 +84,8 @@ async def handle_delete(request: web.Request) -> web.Response:
                 await asyncio.to_thread(client.remove_outputs, paths)
             else:
                 for file_path in paths:
-                    await asyncio.to_thread(client.session.call, RemoveOutput(file_path, content_id, task_index))
+                    removal = RemoveOutput(file_path, content_id, task_index, client.session.get_run_index())
+                    await asyncio.to_thread(client.session.call, removal)
             return web.Response(status=204)
 
 
@@ -111,7 +112,8 @@ async def handle_move_or_copy(request: web.Request) -> web.Response:
         for entry in await run_query(lambda: client.list_complete_directory(path, recursive=True)):
             target = new_path + entry.path.removeprefix(path)
             if request.method == "MOVE":
-                rename = RenameOutput(entry.path, target, overwrite, content_id, client.session.get_task_index())
+                task_index, run_index = client.session.get_task_index(), client.session.get_run_index()
+                rename = RenameOutput(entry.path, target, overwrite, content_id, task_index, run_index=run_index)
                 await asyncio.to_thread(client.session.call, rename)
             else:
                 await asyncio.to_thread(

@@ -8,19 +8,23 @@ from costage.access.mount.page_cache import PageCache
 from costage.access.mount.tree import Tree
 from costage.client.read.file import announce_files
 from costage.client.session import Session
-from costage.client.worker_share import assign_task
+from costage.client.worker_share import assign_run, assign_task
 from costage.model.paths import is_output_path
-from costage.protocol.worker_api import TaskStart
+from costage.protocol.worker_api import RunStart, TaskStart
 
 
 def follow_task_starts(session: Session, tree: Tree, page_cache: PageCache) -> None:
-    """Read a `TaskStart` from each line of standard input, and answer with a line once the task can start."""
+    """Read a message from each line of standard input, and answer with a line once its task or run can start."""
 
     def prepare_tasks() -> None:
         # Not `sys.stdin`, whose lock would stop the interpreter's exit.
         with open(0, "rb", closefd=False) as lines, open(1, "wb", buffering=0, closefd=False) as replies:
             for line in lines:
-                start = msgspec.json.decode(line, type=TaskStart)
+                start = msgspec.json.decode(line, type=TaskStart | RunStart)
+                if isinstance(start, RunStart):
+                    assign_run(start.task_index, start.run_index)
+                    replies.write(b"\n")
+                    continue
                 assign_task(start.worker_index, start.task_index, start.paths)
                 tree.keep_directory(start.output_directory)
                 # Otherwise the lookup of an output would need an etcd quorum.

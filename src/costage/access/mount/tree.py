@@ -213,7 +213,8 @@ class Tree:
 
     def remove_file(self, path: str) -> None:
         self._require_changeable(path)
-        request = RemoveOutput(path, task_index=self._client.session.get_task_index())
+        session = self._client.session
+        request = RemoveOutput(path, None, session.get_task_index(), session.get_run_index())
         with self._nodes.lock_paths(path), self._change_name(path, None) as spool:
             with contextlib.suppress(*[PathNotFoundError] if spool else []):
                 self._send_request(request)
@@ -239,8 +240,8 @@ class Tree:
             self._local_directories.discard(entry.path)
             self._nodes.move_path(entry.path, new_path)
             return
-        task_index = self._client.session.get_task_index()
-        request = RenameOutput(entry.path, new_path, overwrite, None, task_index, expected_target_id)
+        task_index, run_index = self._client.session.get_task_index(), self._client.session.get_run_index()
+        request = RenameOutput(entry.path, new_path, overwrite, None, task_index, expected_target_id, run_index)
         with (
             self._nodes.lock_paths(entry.path, new_path),
             self._change_name(new_path, None),  # Closing a replaced file must not undo the rename.
@@ -258,7 +259,7 @@ class Tree:
         # The saved version, if there is one, is not the file that the caller renames.
         with spool.replace_target(request), contextlib.suppress(PathNotFoundError):
             if spool.is_replacement:
-                self._send_request(RemoveOutput(request.path, task_index=request.task_index))
+                self._send_request(RemoveOutput(request.path, None, request.task_index, request.run_index))
 
     @contextlib.contextmanager
     def _change_name(self, path: str, new_path: str | None) -> Iterator[OutputSpool | None]:

@@ -56,6 +56,19 @@ def survives_replacement(output: Output, writer: Identity | Upload) -> bool:
     return writer.job_id is not None and output.job_id == writer.job_id and output.attempt < writer.attempt
 
 
+def find_first_run(identity: Identity, task_index: int | None, run_index: int, output: Output | None) -> int:
+    """Return the first run of the caller's task whose data `output` has, or `run_index` if there is no earlier one."""
+    writer = identity.job_id, identity.attempt, task_index
+    if (
+        output
+        and output.size
+        and task_index is not None
+        and (output.job_id, output.attempt, output.task_index) == writer
+    ):
+        return min(output.first_run_index, run_index)
+    return run_index
+
+
 class OutputNames:
     def __init__(self, context: BrokerContext, fail_job: Callable[[int, str], None]) -> None:
         """`fail_job` takes the id of a job whose input is about to be removed, and the reason."""
@@ -82,6 +95,16 @@ class OutputNames:
             return False
         has_other_writer = output.has_several_writers or output.task_index not in (None, task_index)
         return has_other_writer and not select_superseded_outputs(self._context.state, identity.job_id, [output])
+
+    def check_run_overwrite(self, identity: Identity, task_index: int | None, run_index: int, replaced: Output) -> None:
+        """Raise if the caller would destroy the data of another task, or of an earlier run in the job's directory."""
+        self.check_task_overwrite(identity, task_index, replaced)
+        is_earlier = find_first_run(identity, task_index, run_index, replaced) < run_index
+        if is_earlier and parse_job_output_path(replaced.path)[0] == identity.job_id:
+            raise TaskOverwriteError(
+                f"{replaced.path}: the command runs once a file, and would overwrite or remove the output of an "
+                "earlier run; name each output after its input, or use {files} or --files-per-task 1"
+            )
 
     def check_task_overwrite(self, identity: Identity, task_index: int | None, replaced: Output) -> None:
         if self.has_other_tasks_data(identity, task_index, replaced):
@@ -204,18 +227,20 @@ class OutputNames:
         return output
 
     def _remove_output(self, now: float, identity: Identity, request: RemoveOutput) -> None:
-        self._delete_outputs(now, identity, [self._get_own_output(identity, request)], request.task_index)
+        self._delete_outputs(now, identity, [self._get_own_output(identity, request)], request)
 
     def _remove_outputs(self, now: float, identity: Identity, request: RemoveOutputs) -> None:
         paths = dict.fromkeys(map(normalize_path, request.paths))
         outputs = [self._get_own_output(identity, RemoveOutput(path)) for path in paths]
-        self._delete_outputs(now, identity, outputs, request.task_index)
+        self._delete_outputs(now, identity, outputs, request)
 
-    def _delete_outputs(self, now: float, identity: Identity, outputs: list[Output], task_index: int | None) -> None:
+    def _delete_outputs(
+        self, now: float, identity: Identity, outputs: list[Output], request: RemoveOutput | RemoveOutputs
+    ) -> None:
         self._require_unawaited(identity, outputs)
         self._require_unused(outputs)
         for output in outputs:
-            self.check_task_overwrite(identity, task_index, output)
+            self.check_run_overwrite(identity, request.task_index, request.run_index, output)
         record_removed_results(self._context, now, identity, outputs)
         for output in outputs:
             self._delete_output(now, output, f"{identity.user} has removed it")
@@ -252,7 +277,7 @@ class OutputNames:
         self.check_version(new_path, request.expected_target_id)
         if replaced:
             task_index = output.task_index if request.task_index is None else request.task_index
-            self.check_task_overwrite(identity, task_index, replaced)
+            self.check_run_overwrite(identity, task_index, request.run_index, replaced)
         if (parse_job_output_path(new_path)[0] or 0) != output.job_id:
             record_removed_results(self._context, now, identity, [output])
         if replaced:

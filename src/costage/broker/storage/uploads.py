@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
-from costage.broker.storage.outputs import OutputNames, get_fallback_path, survives_replacement
+from costage.broker.storage.outputs import OutputNames, find_first_run, get_fallback_path, survives_replacement
 from costage.broker.storage.quotas import get_output_quota, get_present_quota
 from costage.broker.storage.shared_files import (
     derive_task_runs,
@@ -154,7 +154,7 @@ class UploadManager:
         if replaced and spec.is_update:
             require_counted_base(self._context, identity, spec.task_index, replaced)
         elif replaced and not spec.is_staged:  # A publication moves the replaced version aside.
-            self._names.check_task_overwrite(identity, spec.task_index, replaced)
+            self._names.check_run_overwrite(identity, spec.task_index, spec.run_index, replaced)
         return replaced
 
     def _check_quota(self, upload: Upload, replaced: Output | None) -> None:
@@ -286,6 +286,7 @@ class UploadManager:
                 # The version that the reservation expected to replace may have been renamed.
                 self._check_quota(upload, replaced)
             replicas = [self._find_written_replica(upload, location, request) for location in request.replicas]
+        base = replaced if request.spec.is_update else None
         output = replace(
             output,
             # The resulting label tells a recovery that the commit succeeded.
@@ -294,7 +295,8 @@ class UploadManager:
             has_several_writers=bool(
                 replaced and self._names.has_other_tasks_data(identity, request.spec.task_index, replaced)
             ),
-            task_runs=derive_task_runs(context, output, replaced) if replaced and request.spec.is_update else (),
+            task_runs=derive_task_runs(context, output, base) if base else (),
+            first_run_index=find_first_run(identity, request.spec.task_index, request.spec.run_index, base),
         )
         if replaced and replaced.size and not output.size:
             record_removed_results(context, now, identity, [replaced])

@@ -16,7 +16,7 @@ from xxhash import xxh3_64_intdigest
 
 from costage.client.io_thread import get_io_loop, run_coroutine
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, REFUSAL_ERRORS, Session, current_caller_check
-from costage.client.worker_share import get_task_index, get_worker_id
+from costage.client.worker_share import get_run_index, get_task_index, get_worker_id
 from costage.client.write.pools import get_pool
 from costage.model.checksums import Hasher
 from costage.model.errors import (
@@ -117,7 +117,7 @@ class Uploader:
         self._overwrite = overwrite
         self._on_progress = on_progress
         self._is_staged = is_staged
-        self._task_index = session.get_task_index()
+        self._task_index, self._run_index = session.get_task_index(), session.get_run_index()
         self.marker_index = get_task_index(get_worker_id())
         """The task that must finish the output, also if it uses another token than its job's."""
         self.marker_id = secrets.token_hex(8)
@@ -135,6 +135,8 @@ class Uploader:
     def record_change(self) -> None:
         """Declare that the local file has changed. Otherwise a repeated `save_file` is the same request."""
         self._requested_completeness = None
+        # The kernel releases a mount's handle asynchronously, so the next run may inherit its spool.
+        self._run_index = max(self._run_index, get_run_index(self._task_index))
 
     @contextlib.contextmanager
     def _record_refusal(self) -> Iterator[None]:
@@ -175,6 +177,7 @@ class Uploader:
             spec = replace(
                 spec,
                 task_index=self._task_index,
+                run_index=self._run_index,
                 is_staged=self._is_staged,
                 expected_content_id=self.expected_content_id,
                 discards_unread_bytes=self.discards_unread_bytes,
