@@ -8,7 +8,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
-| R4-2 | A task destroys a finished task's local file. It then loses its supervisor, or is stopped in a job with `--output` or in a later attempt. `retry --exclude` of all its files completes the job. | `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` |
 | K9, K3 | Tasks overwrite each other's local file that has a hidden name, is below `__pycache__`, ends with `.lock`, is outside the submit directory and its links, or is opened by Docker's daemon or io_uring. The job completes. | `test_tasks_do_not_overwrite_a_hidden_local_file` |
 | T8-8 | A task's `{file}` runs overwrite its own local file. The job completes. | |
 | K1 | A mount reaches no broker for 15 s while it holds a lock, and another mount saves the file. `close` fails with `EIO`, which a shell outside a job ignores. | |

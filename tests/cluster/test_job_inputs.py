@@ -6,7 +6,7 @@ import pytest
 
 import costage
 from costage.model.errors import ConflictError, UsageError
-from costage.testbed import ArchiveFile, Server, Site, Tape, Topology
+from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from tests.programs import require_programs
 
 pytestmark = require_programs("fusermount3")
@@ -149,6 +149,24 @@ def test_exclusion_reruns_the_tasks_whose_local_files_a_failed_task_has_removed(
 
     testbed.run_function("east", run_job)
     assert sorted(path.read_text().strip() for path in tmp_path.glob("result-*")) == paths[:2]
+
+
+@pytest.mark.parametrize(("removed_index", "expected_run_count"), [(0, 2), (1, 1)])
+def test_exclusion_does_not_hide_what_a_cancelled_task_has_removed(
+    testbed, tmp_path, run_costage, removed_index, expected_run_count
+):
+    paths = archive_files(testbed, f"/data/cancelled{removed_index}", 2)
+    script = "touch list; cd $COSTAGE_SUBMIT_DIRECTORY; echo >> runs-{index}; echo {index} > result-{index}; "
+    script += f"test {{index}} = 0 || (rm result-{removed_index}; touch removed; sleep {TIMEOUT})"
+    job_id = testbed.run_function(
+        "east", lambda: submit_script(paths, script, tmp_path, workers=1, files_per_task=1, output="list").id
+    )
+    wait_until((tmp_path / "removed").exists, TIMEOUT)
+    wait_until(lambda: '"completed_task_count": 1' in run_costage("status", job_id, "--json"), TIMEOUT)
+    run_costage("cancel", job_id)
+    run_costage("retry", job_id, "--exclude", paths[1])
+    run_costage("wait", job_id)
+    assert (tmp_path / "result-0").exists() and (tmp_path / "runs-0").read_text() == "\n" * expected_run_count
 
 
 def test_command_line_above_a_quarter_of_the_usual_stack_runs(testbed, run_costage):

@@ -110,6 +110,12 @@ def merge_task_results(job: Job, status: JobStatus, report: JobReport) -> JobSta
     if not report.state.is_final:
         return replace(status, finished_tasks=unite_task_sets(status.finished_tasks, finished_tasks))
     status = replace(status, usages=merge_usages(status.usages, report.usages), backend_wait=None)
+    if report.overwriting_tasks is not None:
+        status = replace(
+            status,
+            overwriting_tasks=unite_task_sets(status.overwriting_tasks, report.overwriting_tasks),
+            unreported_attempts=tuple(attempt for attempt in status.unreported_attempts if attempt != report.attempt),
+        )
     merged, failed_tasks = status, encode_task_set(report.failed_worker_indexes)
     if report.finished_tasks is not None and not job.spec.output_globs:
         # Such tasks share a directory, so the agent may find at the end that they overwrote each other's files.

@@ -297,6 +297,10 @@ class JobStatus(Record, frozen=True):
     """The tasks that have lost an output to a removal or a rename from outside the job."""
     archived_output_size: int = 0
     """The part of `output_size` that outputs in segments use."""
+    overwriting_tasks: bytes = b""
+    """The tasks that ended after a write over another task's local file, and were not seen to restore its content."""
+    unreported_attempts: tuple[int, ...] = ()
+    """The launched attempts whose `overwriting_tasks` no agent has reported."""
 
 
 class RecallCharge(Record, frozen=True):

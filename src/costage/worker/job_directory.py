@@ -3,6 +3,7 @@
 The agent owns the directory. The submitter owns `run/`, the only place that supervisors and workers write to.
 """
 
+import glob
 import re
 from pathlib import Path
 from typing import Literal
@@ -40,6 +41,8 @@ class Launch(msgspec.Struct, frozen=True, kw_only=True):
     """With `files_per_task`, the workers of each supervisor, which take `shares` in turn."""
     attempt: int = 0
     submitted_at: float = 0.0
+    overwriting_tasks: bytes = b""
+    """`JobStatus.overwriting_tasks`"""
 
 
 class Assignments(msgspec.Struct, frozen=True):
@@ -59,6 +62,11 @@ class ShareResult(msgspec.Struct, frozen=True):
     version: Literal[1] = 1
     overwritten_tasks: tuple[int, ...] = ()
     """The tasks whose local files this one has destroyed."""
+
+
+def _list_task_indexes(directory: Path, suffix: str) -> list[int]:
+    stems = (name.removesuffix(f".{suffix}") for name in glob.iglob(f"*.{suffix}", root_dir=directory))
+    return [int(stem) for stem in stems if re.fullmatch("[0-9]{1,6}", stem)]
 
 
 class JobDirectory:
@@ -103,7 +111,11 @@ class JobDirectory:
 
     def list_tasks(self, suffix: str) -> list[int]:
         """Return the indexes of the tasks that have a file with `suffix`."""
-        return [int(path.stem) for path in self.run_path.glob(f"*.{suffix}") if re.fullmatch("[0-9]{1,6}", path.stem)]
+        return _list_task_indexes(self.run_path, suffix)
+
+    def list_overwriting_tasks(self) -> list[int]:
+        """Return the tasks with an `ExpectedContent` that has passed no check."""
+        return _list_task_indexes(self.write_records_path, "expected")
 
     def get_progress_path(self, supervisor_rank: int) -> Path:
         return self.run_path / f"{supervisor_rank}.progress"

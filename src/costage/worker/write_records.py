@@ -56,6 +56,7 @@ class WriteRecords:
         self._directory = directory
         self.attempt = launch.attempt
         self.submitted_at = launch.submitted_at
+        self.overwriting_tasks = decode_task_set(launch.overwriting_tasks)
         directory.mkdir(exist_ok=True)
         temporary_path = directory / secrets.token_hex()
         temporary_path.write_bytes(encode_task_set(share.index for share in launch.shares))
@@ -113,6 +114,9 @@ class WriteRecords:
         except FileNotFoundError:
             return []
         return msgspec.json.Decoder(ExpectedContent).decode_lines(data)
+
+    def remove_expected_contents(self, task_index: int) -> None:
+        (self._directory / f"{task_index}.expected").unlink(missing_ok=True)
 
     def _get_save_marker(self, status: os.stat_result) -> Path:
         return self._directory / f"{status.st_ino}-{status.st_size}-{status.st_mtime_ns}.saved"

@@ -4,10 +4,12 @@ import pytest
 
 from costage.model.errors import ConflictError
 from costage.model.identity import Identity
+from costage.model.jobs import JobState
 from costage.model.records import FileFailure
 from costage.model.segments import Segment
-from costage.model.tasks import list_unfinished_tasks, split_tasks
+from costage.model.tasks import encode_task_set, list_unfinished_tasks, split_tasks
 from costage.protocol.job_api import CancelJob, RetryJob
+from costage.protocol.service_api import AgentReport, JobReport
 from tests.unit.scheduler.test_tape_changes import commit_segment
 
 
@@ -47,3 +49,23 @@ def test_failed_recall_stops_no_other_task(create_model, file_id, expected_count
     model.restart_broker()
     status = model.wait_for_state(job_id, "failed")
     assert (status.reason_code, status.completed_task_count) == ("recall_failed", expected_count)
+
+
+@pytest.mark.parametrize(
+    ("overwriting_tasks", "expected_indexes"),
+    [(b"", [2]), (encode_task_set([2]), [2]), (encode_task_set([1]), [0, 2]), (None, [0, 2])],
+    ids=["no overwrite", "by a remaining task", "by the excluded task", "unknown"],
+)
+def test_exclusion_reruns_all_tasks_after_an_overwrite_in_any_attempt(
+    create_model, overwriting_tasks, expected_indexes
+):
+    model, user = create_model({"a": 3}), Identity("demo")
+    job_id = model.submit("/data/a", files_per_task=1)
+    for attempt, (tasks, exclude) in enumerate([(overwriting_tasks, ()), (b"", ("/data/a/0001",))]):
+        site = model.wait_for_state(job_id, "running").site
+        report = JobReport(
+            job_id, attempt, JobState.FAILED, finished_tasks=encode_task_set([0]), overwriting_tasks=tasks
+        )
+        model.call(AgentReport(site, 0, jobs=(report,)))
+        model.call(RetryJob(str(job_id), exclude=exclude), user)
+    assert list_unfinished_tasks(model.state.jobs[job_id], model.state.job_statuses[job_id]) == expected_indexes

@@ -274,11 +274,12 @@ class JobRunner:
             await self._receive_reports(job_id, self._supervisors.pop(job_id))
         await asyncio.to_thread(directories.remove_secrets, directory)
         results, supervisor_error = await asyncio.to_thread(directories.read_outcome, directory)
+        overwriting_tasks = await asyncio.to_thread(directory.list_overwriting_tasks)
         fields = {"job_id": job_id, "reason": interruption.reason if interruption else supervisor_error}
         _logger.info("attempt %d has ended with %d results", attempt.attempt, len(results), extra=fields)
         del self._active[job_id], self._stop_delays[job_id]
         self._scratch_interruptions.pop(job_id, None)
-        self.tracker.handle_exit(job_id, results, interruption, supervisor_error)
+        self.tracker.handle_exit(job_id, results, interruption, supervisor_error, overwriting_tasks)
         self.has_work.set()
 
     async def _poll_reports(self, job_id: int, supervisors: Supervisors) -> None:
@@ -324,6 +325,7 @@ class JobRunner:
         launch = build_launch(
             job, shares, directory, variables, self.config.grace_period, self._backend.holds_idle_slots, attempt.attempt
         )
+        launch = msgspec.structs.replace(launch, overwriting_tasks=self.tracker.get_overwriting_tasks(attempt))
         if attempt.max_width and (grant := self.tracker.get_grant(job.job_id)):
             ready_indexes = decode_task_set(grant.ready_tasks)
             shares = [share for share in shares if share.index in ready_indexes][: job.worker_count]

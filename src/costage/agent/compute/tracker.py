@@ -159,6 +159,9 @@ class JobTracker:
         is_reused = status and status.attempt == attempt.attempt and attempt.retry_id not in (None, status.retry_id)
         return status if job and job.submitted_at == attempt.submitted_at and not is_reused else None
 
+    def get_overwriting_tasks(self, attempt: Attempt) -> bytes:
+        return status.overwriting_tasks if (status := self._get_status(attempt)) else b""
+
     def is_desired(self, attempt: Attempt) -> bool:
         status = self._get_status(attempt)
         return status is not None and status.state is JobState.RUNNING and status.attempt == attempt.attempt
@@ -198,7 +201,7 @@ class JobTracker:
         outcome = JobReport(job.job_id, plan.attempt, JobState.FAILED, "workers_lost", reason, (), share_indexes)
         if job.spec.files_per_task:
             outcome = replace(outcome, reason_code=TASKS_LOST_CODE, failed_worker_indexes=())
-        self._save_attempt(replace(attempt, outcome=outcome))
+        self._save_attempt(replace(attempt, outcome=replace(outcome, overwriting_tasks=None)))
 
     def get_grant(self, job_id: int) -> TaskGrant | None:
         """Return what the running attempt may start, or None while the state may be old."""
@@ -296,7 +299,12 @@ class JobTracker:
         return progress != previous
 
     def handle_exit(
-        self, job_id: int, results: Iterable[ShareResult], interruption: Interruption | None = None, error: str = ""
+        self,
+        job_id: int,
+        results: Iterable[ShareResult],
+        interruption: Interruption | None = None,
+        error: str = "",
+        overwriting_tasks: Iterable[int] = (),
     ) -> None:
         """No worker is left. `error` is what the supervisor printed, and explains the shares without a result."""
         attempt = self._attempts[job_id]
@@ -309,7 +317,8 @@ class JobTracker:
         else:
             outcome = _decide_outcome(attempt, failures, interruption)
         usages = tuple(replace(usage, state="exited") for usage in progress.usages)
-        self._save_attempt(replace(attempt, outcome=replace(outcome, usages=usages)))
+        tasks = encode_task_set(set(overwriting_tasks).intersection(attempt.share_indexes))
+        self._save_attempt(replace(attempt, outcome=replace(outcome, usages=usages, overwriting_tasks=tasks)))
         self._changed_ids[job_id] = None
 
 
@@ -325,7 +334,7 @@ def _list_failures(attempt: Attempt, results: Iterable[ShareResult], error: str)
             by_index[index] = ShareResult(index, "read_error", message)
     reason = f"its supervisor ended without a result: {error or 'it was killed, or its machine failed'}"
     shares = (by_index.get(index) or ShareResult(index, "workers_lost", reason) for index in attempt.share_indexes)
-    # The first failure gives the job its reason code, from which a retry learns of an overwrite.
+    # The first failure gives the job its reason, and an overwrite may have caused the others.
     return sorted(
         (share for share in shares if share.reason_code), key=lambda share: share.reason_code != "output_overwritten"
     )

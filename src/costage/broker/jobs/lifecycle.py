@@ -95,7 +95,9 @@ class JobLifecycle:
         if booking.job.spec.kind is JobKind.STAGE:
             self.end_job(now, booking.job.job_id, JobState.COMPLETED)
             return
-        self._set_state(booking.job.job_id, JobState.RUNNING, _NO_REASON, started_at=now)
+        status = self._statuses[booking.job.job_id]
+        attempts = (*status.unreported_attempts, status.attempt) if count_tasks(booking.job) > 1 else ()
+        self._set_state(status.job_id, JobState.RUNNING, _NO_REASON, started_at=now, unreported_attempts=attempts)
 
     def end_job(self, now: float, job_id: int, state: JobState, reason: Reason = _NO_REASON) -> None:
         """Give a job its final state. Running workers keep their resources until the agent reports their end."""

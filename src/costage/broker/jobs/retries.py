@@ -15,6 +15,7 @@ from costage.model.paths import get_job_output_directory
 from costage.model.patterns import may_select_path
 from costage.model.tasks import (
     count_tasks,
+    decode_task_set,
     encode_task_set,
     list_original_indexes,
     list_unfinished_tasks,
@@ -102,9 +103,12 @@ def exclude_files(
             raise ConflictError(
                 f"cannot exclude {paths[job.file_ids[index]]}: it is in the result of the finished task {task_index}"
             )
-    if status.reason_code == "output_overwritten":
+    changed_tasks = {task_index for task_index, task in enumerate(tasks) if not indexes.isdisjoint(task)}
+    skips_task = any(indexes.issuperset(tasks[task_index]) for task_index in changed_tasks)
+    if changed_tasks & decode_task_set(status.overwriting_tasks) or (skips_task and status.unreported_attempts):
         # An excluded task may have destroyed the local files of finished ones, and no run of it would notice.
         finished_tasks, status = set(), replace(status, worker_indexes=None, failed_worker_indexes=())
+        status = replace(status, overwriting_tasks=b"", unreported_attempts=())
     original_indexes = [*list_original_indexes(job), *[None] * job.secondary_count]
     excluded = [ExcludedFile(original_indexes[index], job.file_ids[index], sizes[index]) for index in sorted(indexes)]
     job = replace(
