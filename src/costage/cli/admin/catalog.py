@@ -1,6 +1,5 @@
 """`costage admin catalog`"""
 
-import bz2
 import contextlib
 import gzip
 import io
@@ -15,6 +14,7 @@ from typing import Any, BinaryIO
 import click
 
 from costage.cli._output import ProgressCallback, format_count, print_message
+from costage.cli.admin._decompression import open_bzip2, open_xz
 from costage.cli.admin._options import add_config_option
 from costage.cli.admin._phases import show_phases
 from costage.model.checksums import parse_algorithm
@@ -22,7 +22,7 @@ from costage.model.config import ClusterConfig, load_config
 from costage.model.errors import ConflictError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 
-_DECOMPRESSORS: dict[str, Callable[[BinaryIO], Any]] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
+_DECOMPRESSORS: dict[str, Callable[[BinaryIO], Any]] = {".gz": gzip.open, ".bz2": open_bzip2, ".xz": open_xz}
 
 
 @click.group("catalog")
