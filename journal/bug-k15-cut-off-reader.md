@@ -13,6 +13,11 @@ needs a renewal, at any agent, or an orderly close from each. After 20 s without
 
 **Cost.** The loss of a worker's machine fails the reservation, even if the framework has repeated its work.
 
-**Open.** A process that never reaches an agent sends nothing, so to the cluster it equals one that was never started;
-only its own exception can tell. The agent also forgets the processes when it restarts, and asks other agents only if
-one of its own is silent.
+**Further cases.** The agent forgot the processes at a restart, and asked other agents only if one of its own was silent. It now
+logs them and always asks, which takes 1.5 s if one is mute. A release without the site's agent fails the reservation. The holder
+also sends the reports that its own host's workers have left in shared memory. Tests: `tests/unit/test_reservation_readers.py`,
+`test_release_reports_the_failure_of_a_local_worker_that_reached_no_agent` and the test after it.
+
+**No fix is possible** for a process on another host that has never reached an agent. To the holder and the cluster, that run equals
+one in which the process was never started, which must complete. The process could withhold its error until an agent has it, but
+the caller's timeout and the notice at a cut-off site are promised too. It raises, so its own program knows.

@@ -21,12 +21,18 @@ the close of an idle connection in an outage. Each supervisor lists sockets ever
 **Rejected.** Failing a task after any slow probe would fail clients that wait. Asking every gateway would fail all HTTPS
 jobs while any site is down. [Seccomp and proxies](gateway-failures.md) break ordinary programs.
 
-**No fix is possible** under `reserve()`, or through a proxy or another network namespace. No costage process sees such a
+**No fix is possible** for other requests under `reserve()`, or through a proxy or another network namespace. No costage process sees such a
 request, so a run that skips it and a run that never makes it look the same. That program has received the error itself.
 
 **A model's review** found that a handshake's timeout of 1 s passed, and that the gateway measured its own wait instead of the
-client's, which could fail `curl | head`. `tests/unit/test_gateway_timeouts.py` covers both. A client that rejects the
-certificate stays open: its connection is too short for a scan, and the gateway never learns its job.
+client's, which could fail `curl | head`. `tests/unit/test_gateway_timeouts.py` covers both.
+
+**A rejected certificate** makes a connection too short for a scan, and names no job. The gateway records the TLS alert by host. That
+fails the host's tasks which name the gateway or have read their token, and have sent it no request. Without the last condition, one
+user's mistyped `curl` would fail everybody's tasks (`test_rejected_certificate_fails_only_the_job_that_got_no_reply`).
+
+**Under `reserve()`** a gateway is one of the reservation's processes. Its crash used to count as an orderly exit, and now fails the
+reservation (`test_reservation_completes_only_if_its_gateway_has_not_crashed`). It also reports an abandoned body to the agent.
 
 **Test.** In `tests/cluster/test_gateway_jobs.py`: `test_refused_connection_to_a_computed_address_fails_its_job` and the three
 tests after it.

@@ -284,3 +284,37 @@ def test_refused_read_fails_only_its_own_task(testbed, tmp_path):
     status = testbed.run_function("east", run_job)
     check_read_error(status, "/outputs/demo/incomplete")
     assert status.completed_task_count == 1
+
+
+def test_rejected_certificate_fails_only_the_job_that_got_no_reply(testbed, tmp_path):
+    program = f"""if True:
+        import contextlib, http.client, ssl
+        with contextlib.suppress(ssl.SSLCertVerificationError):
+            http.client.HTTPSConnection({get_gateway_address(testbed.config, "west")!r}).request("GET", "/data/a")
+    """
+    other_id = submit_reader(testbed, tmp_path, address := get_gateway_address(testbed.config, "west"))
+    wait_until((tmp_path / f"started-{address}").exists, TIMEOUT)
+    command = [sys.executable, "-c", program]
+    job_id = testbed.run_function("east", lambda: costage.Client().submit("/data/a", command, rate="1MB/s").id)
+    status = wait_for_end(testbed, job_id)
+    (tmp_path / "continue").touch()
+    assert wait_for_end(testbed, other_id).state == "completed"
+    check_read_error(status, "certificate")
+
+
+@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=pytest.mark.long)])
+def test_reservation_completes_only_if_its_gateway_has_not_crashed(testbed, tmp_path, is_restarted):
+    def hold_reservation():
+        reservation = reserve_workers("/data/a", 1)
+        assert connect_worker(reservation.storage_options["token"]).fetch_reply("GET", "/data/a").status == 200
+        (tmp_path / "started").touch()
+        wait_until((tmp_path / "continue").exists, TIMEOUT)
+        return reservation.release().state
+
+    holder = testbed.start_function("east", hold_reservation)
+    wait_until((tmp_path / "started").exists, TIMEOUT)
+    if is_restarted:
+        testbed.faults.kill_process("gateway-east")
+        restart_gateway(testbed, "east")
+    (tmp_path / "continue").touch()
+    assert holder.wait_for_result(TIMEOUT) == ("failed" if is_restarted else "completed")

@@ -281,3 +281,50 @@ def test_reservation_completes_only_if_its_cut_off_worker_is_confirmed(testbed, 
         (tmp_path / "released").touch()
         testbed.faults.heal_network()
     testbed.wait_until_ready()
+
+
+def test_release_reports_the_failure_of_a_local_worker_that_reached_no_agent(testbed, tmp_path):
+    paths = archive_dataset(testbed, 1)
+
+    def hold_reservation():
+        reservation = costage.Client().reserve(paths, site="east", workers=1, rate="1MB/s", time="10m")
+        (tmp_path / "options.json").write_text(json.dumps(reservation.storage_options))
+        (tmp_path / "reserved").touch()
+        wait_until((tmp_path / "ended").exists, JOB_TIMEOUT)
+        return reservation.release()
+
+    def read_file():
+        with pytest.raises(costage.CostageTimeoutError):
+            costage.open(paths[0], timeout=1, **json.loads((tmp_path / "options.json").read_text())).read()
+
+    holder = testbed.start_function("east", hold_reservation)
+    wait_until((tmp_path / "reserved").exists, JOB_TIMEOUT)
+    testbed.faults.partition_network("remote")
+    try:
+        with pause_processes(testbed, testbed.list_processes("agent", "remote")):
+            testbed.run_function("remote", read_file)
+            (tmp_path / "ended").touch()
+            status = holder.wait_for_result()
+    finally:
+        testbed.faults.heal_network()
+    testbed.wait_until_ready()
+    assert status.state == "failed" and paths[0] in status.reason
+
+
+@pytest.mark.long
+def test_reservation_does_not_complete_without_the_agent_of_its_site(testbed, tmp_path):
+    paths = archive_dataset(testbed, 1)
+
+    def hold_reservation():
+        reservation = costage.Client().reserve(paths, site="remote", workers=1, rate="1MB/s", time="10m")
+        (tmp_path / "reserved").touch()
+        wait_until((tmp_path / "ended").exists, JOB_TIMEOUT)
+        return reservation.release()
+
+    holder = testbed.start_function("east", hold_reservation)
+    wait_until((tmp_path / "reserved").exists, JOB_TIMEOUT)
+    with pause_processes(testbed, testbed.list_processes("agent", "remote")):
+        (tmp_path / "ended").touch()
+        status = holder.wait_for_result()
+    testbed.wait_until_ready()
+    assert status.state == "failed" and "agent of remote" in status.reason

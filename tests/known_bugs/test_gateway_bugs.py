@@ -1,20 +1,22 @@
 """HTTPS requests that no gateway receives."""
 
-import sys
+import pytest
 
-from tests.known_bugs.support import archive_dataset, check_promise, mark_known_bug, run_script
+import costage
+from costage.testbed.interfaces import GatewayConnection
+from tests.known_bugs.support import DATASET, archive_dataset, check_promise, mark_known_bug
 
 
 @mark_known_bug("L9")
-def test_job_whose_client_rejects_the_certificate_does_not_complete(testbed, tmp_path):
-    (tmp_path / "read.py").write_text(
-        "import http.client, pathlib, ssl\n"
-        "try:\n"
-        f"    http.client.HTTPSConnection({testbed.config.gateways[0].address!r}).request('GET', '/data/run/0')\n"
-        "except ssl.SSLCertVerificationError:\n"
-        f"    pathlib.Path('{tmp_path}/skipped').touch()\n"
-    )
+def test_reservation_whose_client_never_reaches_its_gateway_does_not_complete(testbed):
+    def read_in_reservation():
+        reservation = costage.Client().reserve(DATASET, site="east", workers=1, rate="1MB/s", time="10m")
+        connection = GatewayConnection()
+        connection.authorization = f"Bearer {reservation.storage_options['token']}"
+        with pytest.raises(ConnectionError):
+            connection.fetch_reply("GET", DATASET[0])
+        return reservation.release().state
+
     archive_dataset(testbed)
-    status = run_script(testbed, f"{sys.executable} read.py", tmp_path)
-    assert (tmp_path / "skipped").exists()
-    check_promise(status.state != "completed", "completed without its input")
+    testbed.faults.kill_process("gateway-west")
+    check_promise(testbed.run_function("west", read_in_reservation) != "completed", "completed without its input")

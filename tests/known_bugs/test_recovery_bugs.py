@@ -5,6 +5,7 @@ import json
 import pytest
 
 import costage
+from costage.client import counters
 from costage.testbed import wait_until
 from tests.known_bugs.support import (
     DATASET,
@@ -60,6 +61,7 @@ def test_reservation_does_not_complete_after_a_worker_has_reached_no_agent(testb
         return reservation.release().state
 
     def read_file():
+        counters._ROOT = tmp_path  # The worker's host has its own shared memory.
         with pytest.raises(costage.CostageTimeoutError):
             costage.open(DATASET[0], timeout=1, **json.loads((tmp_path / "options.json").read_text())).read()
 

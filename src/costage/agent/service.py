@@ -17,6 +17,7 @@ from costage.agent.leases import LeaseKeeper
 from costage.agent.lookups import PEER_TIMEOUT, LookupService
 from costage.agent.monitoring.routes import Monitor
 from costage.agent.monitoring.telemetry import SiteMeter
+from costage.agent.readers import ReservationReaders
 from costage.agent.reporter import Reporter
 from costage.agent.storage.deputies import MultiSiteReconciler
 from costage.agent.storage.driver import StorageDriver
@@ -93,7 +94,8 @@ class AgentService:
             self._leases,
         )
         uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
-        self._job_requests = SiteJobRequests(self._jobs, follower)
+        self._readers = ReservationReaders(state, Path(process.data_directory, "readers"))
+        self._job_requests = SiteJobRequests(self._jobs, follower, self._readers)
         gate = AttemptGate(follower, self._jobs, self._handle_request)
         self._meter = SiteMeter(
             config, process, self._reconciler, self._jobs.job_rates, lambda: self._follower.is_etcd_reachable
@@ -168,6 +170,7 @@ class AgentService:
                 ):
                     tasks.create_task(component.run_forever())
                 tasks.create_task(self._watch_config())
+                tasks.create_task(self._readers.run_forever(self._has_caught_up))
                 await self._has_caught_up.wait()
                 self._reconciler.handle_synchronized()
 

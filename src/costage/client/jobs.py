@@ -3,7 +3,7 @@
 import contextlib
 import math
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from types import TracebackType
 from typing import Self, Unpack
 
@@ -11,15 +11,18 @@ from costage.client.counters import remove_counter_directory
 from costage.client.job_spec import DatasetArgument, RetryOptions, build_resource_changes, normalize_dataset
 from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
 from costage.model.errors import (
+    AuthenticationError,
     CostageTimeoutError,
     JobRefusedError,
     ReservationRevokedError,
     UnavailableError,
     WorkersStoppingError,
 )
+from costage.model.imports import deferred_import_lock
 from costage.model.jobs import ANY_SITE, JobKind, JobState
 from costage.protocol.job_api import CancelJob, GetJob, JobView, LogChunk, Logs, ReadLogs, ReleaseReservation, RetryJob
-from costage.protocol.worker_api import IssueJobToken
+from costage.protocol.rpc_base import Request
+from costage.protocol.worker_api import IssueJobToken, ReportReadFailure
 
 STATUS_POLL_TIMEOUT = 5.0
 LOG_POLL_TIMEOUT = 2.0
@@ -201,17 +204,34 @@ class Reservation(Job):
         self.storage_options = {"config": str(session.config_path), "site": status.site, "token": token}
 
     def release(self) -> JobView:
-        """End the reservation. Waits for the agent of its site, until that counts as lost."""
+        """End the reservation. Waits for the agent of its site, and fails the reservation if that counts as lost."""
+        site = str(self.storage_options["site"])
         try:
-            # It keeps running while that agent waits for a silent worker.
-            while (status := self._release_at_site(self._session.config.server_lost_timeout)).state == JobState.RUNNING:
-                time.sleep(_RETRY_POLL_INTERVAL)
-            return status
+            return self._wait_for_release(lambda: self._release_at_site(self._session.config.server_lost_timeout))
         except UnavailableError:
-            return self._update_status(ReleaseReservation(str(self.id)))
+            message = f"the agent of {site} is unreachable, and may know of a failed read"
+            self._send_worker_report(ReportReadFailure(None, message), DEFAULT_CALL_TIMEOUT, None)
+            return self._wait_for_release(lambda: self._update_status(ReleaseReservation(str(self.id))))
+
+    def _wait_for_release(self, request_release: Callable[[], JobView]) -> JobView:
+        # It keeps running while the agent waits for a silent worker.
+        while (status := request_release()).state == JobState.RUNNING:
+            time.sleep(_RETRY_POLL_INTERVAL)
+        return status
+
+    def _send_worker_report(self, report: Request[None], timeout: float, site: str | None) -> None:
+        session = Session(self._session.config_path, self._session.site, self.storage_options["token"])
+        with contextlib.suppress(ReservationRevokedError, AuthenticationError):  # The reservation has ended.
+            session.call(report, timeout=timeout, site=site)
 
     def _release_at_site(self, timeout: float) -> JobView:
-        remove_counter_directory(str(self.storage_options["token"]))
+        # Deferred: it would slow the start of every job command.
+        with deferred_import_lock:
+            from costage.client.reservation_monitor import list_local_reports
+
+        for report in list_local_reports(token := str(self.storage_options["token"])):
+            self._send_worker_report(report, timeout, self.storage_options["site"])
+        remove_counter_directory(token)
         # The workers' agent knows of a revocation or a failed read before the broker does.
         return self._update_status(ReleaseReservation(str(self.id)), timeout, self.storage_options["site"])
 

@@ -52,12 +52,16 @@ _WATCH_RETRY_DELAY = 1.0
 _MAX_WATCH_RETRY_DELAY = 60.0
 _MAX_CALLER_COUNT = 4096
 _MAX_UNUSED_MONITOR_COUNT = 64
+_FAILURE_VALUE_NAME = "failure"
 
 _logger = logging.getLogger(__name__)
 
 
 class ReservationMonitor:
     """Thread-safe. Outside a job it has no rate, counts nothing, and never raises."""
+
+    is_gateway = False
+    """Whether this process reads for HTTP clients."""
 
     def __init__(self, session: Session) -> None:
         self.rate = 0.0
@@ -192,6 +196,8 @@ class ReservationMonitor:
         with self._lock:
             if self._session.job_id is not None and task_index not in self._reported_task_indexes:
                 self._reported_task_indexes.add(task_index)
+                if self._directory and not self._is_supervised:
+                    self._directory.save_value(_FAILURE_VALUE_NAME, message)
                 timeout = _REPORT_TIMEOUT if isinstance(error, errors.CostageTimeoutError) else _FAILURE_REPORT_TIMEOUT
                 self._start_report(ReportReadFailure(task_index, message), timeout)
         self._wait_for_report()
@@ -283,10 +289,9 @@ class ReservationMonitor:
             last_report[0].join()  # At a release, a new watch request confirms that no report is pending.
         # A supervisor reports the bytes of its workers.
         read_size = None if self._is_supervised else self._read_size
+        request = WatchReservation(self.version, _WATCH_TIME, self._reader_id, read_size, is_gateway=self.is_gateway)
         try:
-            self._apply_reservation(
-                self._session.call(WatchReservation(self.version, _WATCH_TIME, self._reader_id, read_size))
-            )
+            self._apply_reservation(self._session.call(request))
             self._watch_retry_delay = 0.0
         except UnavailableError:
             self._watch_retry_delay = _WATCH_RETRY_DELAY
@@ -322,6 +327,18 @@ class ReservationMonitor:
                 return None  # The attempt has ended.
             except CostageError as error:
                 return _logger.warning("costage: an agent refused %s: %s", type(request).__name__, error)
+
+
+def list_local_reports(token: str) -> list[Request[None]]:
+    """Return what this host's processes have tried to report under `token`. They may have reached no agent."""
+    try:
+        directory = create_counter_directory(token)
+    except OSError:
+        return []
+    reports: list[Request[None]] = [ReportNotice(notice) for notice in directory.read_new_notices() if not notice.rate]
+    if message := directory.load_value(_FAILURE_VALUE_NAME, str):
+        reports.append(ReportReadFailure(None, message))
+    return reports
 
 
 def _end_watch(session: Session, reader_id: int) -> None:

@@ -1,6 +1,7 @@
 """The request that a job's supervisor sends to a gateway, with the job's token."""
 
 import contextlib
+import math
 import socket
 
 import msgspec
@@ -18,6 +19,8 @@ class GatewayFailure(msgspec.Struct, frozen=True):
     message: str
     unsaved_path: str = ""
     """An output for which the task's latest PUT, MOVE or COPY has not succeeded."""
+    rejection_age: float = math.inf
+    """If the task has sent no request, the seconds since a client on the caller's host rejected the certificate."""
 
 
 class GetLastFailure(Request[GatewayFailure], frozen=True):

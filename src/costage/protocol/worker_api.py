@@ -44,6 +44,8 @@ class WatchReservation(Request[Reservation], frozen=True):
     """The bytes that the process has read so far, for the status page; None if its supervisor reports them."""
     is_last: bool = False
     """The process no longer uses the token, but keeps its connection."""
+    is_gateway: bool = False
+    """Its exit without `is_last` confirms nothing: the requests of its HTTP clients then fail unreported."""
 
 
 class ReaderState(msgspec.Struct, frozen=True):

@@ -1,6 +1,7 @@
 """Detects that a gateway failed while a command may have used it. A dead gateway cannot report that itself."""
 
 import contextlib
+import math
 import threading
 import time
 from collections.abc import Iterator, Mapping
@@ -30,6 +31,7 @@ class _Failure(NamedTuple):
     """Monotonic."""
     cause: str
     unsaved_path: str = ""
+    rejected_at: float = -math.inf
 
 
 class GatewayMonitor:
@@ -65,12 +67,17 @@ class GatewayMonitor:
         has_read = _get_read_size(counters, worker_index) != read_size
         for gateway in self._list_task_gateways(worker_index, started_at, has_read):
             failure = self._fetch_last_failure(gateway, f"{TASK_SEPARATOR}{task_index}")
-            for failed_at, cause, _ in (failure, self._failures.get(gateway, failure)):
+            for failed_at, cause, *_ in (failure, self._failures.get(gateway, failure)):
                 if failed_at >= started_at:
                     raise ShareError("read_error", f"HTTPS requests through {gateway.name} may have failed: {cause}")
             if self._has_timeout(worker_index, gateway, started_at):
                 message = f"the task closed a silent connection to {gateway.name} while that gateway did not answer"
                 raise ShareError("read_error", f"an HTTPS request may have timed out: {message}")
+            if failure.rejected_at >= started_at and (
+                gateway in self._named_gateways or self._tokens.was_read(worker_index)
+            ):
+                message = "a program on its host rejected that gateway's certificate"
+                raise ShareError("read_error", f"no request of the task reached {gateway.name}, and {message}")
             if path := failure.unsaved_path:
                 raise ShareError(
                     "output_failed", f"{path} was not saved: its PUT, MOVE or COPY through {gateway.name} failed"
@@ -143,7 +150,9 @@ class GatewayMonitor:
                 self._record_reply(gateway)
                 # The reply's delay makes the failure seem later than it was.
                 if (now := time.monotonic()) - sent_at < _MAX_REPLY_TIME or now > deadline:
-                    return _Failure(now - failure.age, failure.message, failure.unsaved_path)
+                    return _Failure(
+                        now - failure.age, failure.message, failure.unsaved_path, now - failure.rejection_age
+                    )
             except CostageError as error:
                 if isinstance(error.__context__, ConnectionRefusedError) or time.monotonic() > deadline:
                     return _Failure(time.monotonic(), str(error))

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
 import msgspec
@@ -29,6 +30,7 @@ _NON_FAILURES = (web.HTTPException, errors.PathNotFoundError, errors.PathIsDirec
 _MIN_CLIENT_TIMEOUT = 1.0
 """A client that disconnects after a shorter wait for data has cancelled its request."""
 _MAX_ATTEMPT_COUNT = 100_000
+_MAX_HOST_COUNT = 100_000
 
 
 class _Attempt(msgspec.Struct):
@@ -42,13 +44,18 @@ class _Attempt(msgspec.Struct):
     """Of the reads in progress."""
     downloads: dict[TlsTransport, tuple[int | None, str]] = msgspec.field(default_factory=dict)
     """The task index and the path of each."""
+    served_task_indexes: set[int | None] = msgspec.field(default_factory=set)
+    """The tasks that have sent a request, and so accept the certificate."""
 
-    def record_abandoned_body(self, transport: TlsTransport) -> None:
+    def record_abandoned_body(self, transport: TlsTransport) -> str:
+        """Return the message of the failure, if it is one."""
         if (wait_time := transport.measure_abandoned_wait()) > _MIN_CLIENT_TIMEOUT:
             task_index, path = self.downloads[transport]
             message = f"{path}: the HTTP client disconnected while the body stalled for {wait_time:.0f} s"
             self.failures[task_index] = time.monotonic(), message
             del self.downloads[transport]
+            return message
+        return ""
 
     def get_last_failure(self, now: float, task_index: int | None) -> GatewayFailure:
         for transport in list(self.downloads):
@@ -78,7 +85,25 @@ class JobReads:
         self._gateway_name = gateway_name
         self._started_at = 0.0
         self._attempts: dict[tuple[int | None, int], _Attempt] = {}
+        self._rejection_times: dict[str, float] = {}
+        """By host, when a client last rejected the certificate."""
         self._lock = threading.Lock()
+
+    def record_rejection(self, host: str) -> None:
+        with self._lock:
+            self._rejection_times.pop(host, None)
+            self._rejection_times[host] = time.monotonic()
+            if len(self._rejection_times) > _MAX_HOST_COUNT:
+                del self._rejection_times[next(iter(self._rejection_times))]
+
+    def _get_last_failure(self, request: web.Request, attempt: _Attempt, now: float) -> GatewayFailure:
+        task_index, transport = request[CLIENT].session.get_task_index(), request.transport
+        with self._lock:
+            failure = attempt.get_last_failure(now, task_index)
+            if not isinstance(transport, TlsTransport) or attempt.served_task_indexes & {None, task_index}:
+                return failure
+            rejected_at = self._rejection_times.get(transport.peer_host, -math.inf)
+        return msgspec.structs.replace(failure, rejection_age=now - rejected_at)
 
     def record_start(self) -> None:
         """Call this once the gateway accepts connections."""
@@ -106,8 +131,8 @@ class JobReads:
             current_worker.reset(previous)
             attempt.request_indexes.remove(index)
 
-    @contextlib.contextmanager
-    def _watch_body(self, request: web.Request, attempt: _Attempt) -> Iterator[None]:
+    @contextlib.asynccontextmanager
+    async def _watch_body(self, request: web.Request, attempt: _Attempt) -> AsyncIterator[None]:
         """No event reports a disconnection while a thread sends the body."""
         if isinstance(transport := request.transport, TlsTransport):
             with self._lock:
@@ -115,10 +140,14 @@ class JobReads:
         try:
             yield
         finally:
+            message = ""
             with self._lock:
                 if isinstance(transport, TlsTransport) and transport in attempt.downloads:
-                    attempt.record_abandoned_body(transport)
+                    message = attempt.record_abandoned_body(transport)
                     attempt.downloads.pop(transport, None)
+            if message and request[CLIENT].session.get_task_index() is None:
+                # A reservation has no supervisor that would ask for it.
+                await self._report_failure(request, errors.CostageTimeoutError(message))
 
     @web.middleware
     async def track_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -126,17 +155,18 @@ class JobReads:
             return await handler(request)
         attempt, session, received_at = self._get_attempt(request), request[CLIENT].session, time.monotonic()
         if (request.method, request.path) == ("POST", rpc_base.PATH_PREFIX + GetLastFailure.__name__):
-            with self._lock:
-                body = msgspec.msgpack.encode(attempt.get_last_failure(received_at, session.get_task_index()))
+            body = msgspec.msgpack.encode(self._get_last_failure(request, attempt, received_at))
             return web.Response(body=body, content_type=rpc_base.CONTENT_TYPE)
+        attempt.served_task_indexes.add(session.get_task_index())
         if request.method in ("PUT", "DELETE", "MOVE", "COPY"):
             return await self._track_change(request, handler, attempt)
         if request.method not in _READ_METHODS:
             return await handler(request)
         try:
-            with self._assign_worker(attempt, session), self._watch_body(request, attempt):
-                await self._report_use(request, attempt)
-                return await handler(request)
+            with self._assign_worker(attempt, session):
+                async with self._watch_body(request, attempt):
+                    await self._report_use(request, attempt)
+                    return await handler(request)
         except _NON_FAILURES:
             raise
         except asyncio.CancelledError:
@@ -181,9 +211,12 @@ class JobReads:
                     attempt.unmark_path(path, task_index)
 
     async def _record_failure(self, request: web.Request, error: Exception) -> None:
+        self._get_attempt(request).failures[request[CLIENT].session.get_task_index()] = time.monotonic(), str(error)
+        await self._report_failure(request, error)
+
+    async def _report_failure(self, request: web.Request, error: Exception) -> None:
         session = request[CLIENT].session
         task_index = session.get_task_index()
-        self._get_attempt(request).failures[task_index] = time.monotonic(), str(error)
 
         def record_read_failure() -> None:
             current_worker.set(WorkerId(0, 1, UNKNOWN_CALLER_ID, task_index))

@@ -23,7 +23,8 @@ _logger = logging.getLogger(__name__)
 
 
 class _LoopThread:
-    def __init__(self, runner: web.AppRunner, context: SSL.Context) -> None:
+    def __init__(self, runner: web.AppRunner, context: SSL.Context, on_rejection: Callable[[str], None]) -> None:
+        self._on_rejection = on_rejection
         self._runner = runner
         self._context = context
         self._loop = uvloop.new_event_loop()
@@ -35,7 +36,7 @@ class _LoopThread:
 
     def _create_transport(self, connection: socket.socket) -> None:
         assert self._runner.server is not None
-        TlsTransport(connection, self._context, self._runner.server())
+        TlsTransport(connection, self._context, self._runner.server(), self._on_rejection)
 
     async def close(self) -> None:
         await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(self._runner.cleanup(), self._loop))
@@ -45,12 +46,13 @@ async def serve_connections(
     address: str,
     context: SSL.Context,
     create_runner: Callable[[], web.AppRunner],
-    on_listening: Callable[[], None] = lambda: None,
+    on_listening: Callable[[], None],
+    on_rejection: Callable[[str], None],
 ) -> None:
     """Serve until cancelled. The handlers of different runners run in different threads."""
     family, _, _, _, socket_address = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
     loop_count = min(len(os.sched_getaffinity(0)), _MAX_LOOP_COUNT)
-    threads = [_LoopThread(create_runner(), context) for _ in range(loop_count)]
+    threads = [_LoopThread(create_runner(), context, on_rejection) for _ in range(loop_count)]
     try:
         with socket.create_server(socket_address, family=family, backlog=_BACKLOG) as listener:
             listener.setblocking(False)

@@ -20,6 +20,7 @@ from costage.access.gateway.stage_requests import StageRequestStore
 from costage.access.gateway.tls_transport import create_tls_context
 from costage.access.gateway.uploads import handle_put
 from costage.client.client import Client
+from costage.client.reservation_monitor import ReservationMonitor
 from costage.model import errors
 from costage.model.config import load_config
 from costage.model.striping.geometry import BLOCK_SIZE
@@ -149,10 +150,13 @@ async def run_service(config_path: Path, name: str) -> None:
         web.route(method, "/{path:.*}", require_waiting_client(handler)) for method, handler in file_handlers.items()
     ]
     job_reads = JobReads(name)
+    ReservationMonitor.is_gateway = True
     context = create_tls_context(config.security_directory)
     expiry = asyncio.create_task(_expire_requests(store))
     try:
         create_runner = partial(_create_runner, authenticator, job_reads, routes)
-        await serve_connections(process.address, context, create_runner, job_reads.record_start)
+        await serve_connections(
+            process.address, context, create_runner, job_reads.record_start, job_reads.record_rejection
+        )
     finally:
         expiry.cancel()

@@ -8,11 +8,12 @@ import asyncio
 import contextlib
 import contextvars
 import itertools
+import re
 import select
 import socket
 import struct
 from collections import deque
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from pathlib import Path
 
 from OpenSSL import SSL
@@ -28,6 +29,7 @@ _MAX_RECORD_SIZE = 1 << 14
 _MAX_READ_RECORD_COUNT = 64
 _TLS12_CIPHERS = b"ECDHE+AESGCM:ECDHE+CHACHA20"
 _MODE_ENABLE_PARTIAL_WRITE = 1
+_REJECTION_ALERT = re.compile("alert (unknown ca|(bad |unsupported )?certificate)")
 _TCP_INFO = struct.Struct("44xI8xI")
 """`tcpi_last_data_sent` and `tcpi_last_ack_recv`, in milliseconds. The client's FIN is its last acknowledgement."""
 
@@ -50,11 +52,21 @@ def create_tls_context(security_directory: str | Path) -> SSL.Context:
 class TlsTransport(asyncio.Transport):
     """The server side of an accepted connection. OpenSSL performs the handshake during the first reads."""
 
-    def __init__(self, connection: socket.socket, context: SSL.Context, protocol: asyncio.Protocol) -> None:
+    def __init__(
+        self,
+        connection: socket.socket,
+        context: SSL.Context,
+        protocol: asyncio.Protocol,
+        on_rejection: Callable[[str], None] = lambda host: None,
+    ) -> None:
+        """`on_rejection` receives the host of a client that rejects the certificate."""
         super().__init__({"socket": connection, "sockname": connection.getsockname(), "sslcontext": context})
         connection.setblocking(False)
         self._loop = asyncio.get_running_loop()
         self._socket = connection
+        self._on_rejection, self.peer_host = on_rejection, ""
+        with contextlib.suppress(OSError):
+            self.peer_host = connection.getpeername()[0] if connection.family != socket.AF_UNIX else ""
         self._tls = SSL.Connection(context, connection)
         self._tls.set_accept_state()
         self._protocol = protocol
@@ -177,8 +189,10 @@ class TlsTransport(asyncio.Transport):
                 records.append(self._tls.recv(_MAX_RECORD_SIZE))
         except SSL.WantReadError:
             pass
-        except SSL.Error:
+        except SSL.Error as error:
             has_ended = True
+            if _REJECTION_ALERT.search(str(error)):
+                self._on_rejection(self.peer_host)
         if records:
             self._timer.cancel()
             self._protocol.data_received(b"".join(records))

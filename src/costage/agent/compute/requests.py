@@ -36,12 +36,12 @@ _CONFIRMATION_POLL_INTERVAL = 0.02
 
 
 class SiteJobRequests:
-    def __init__(self, runner: JobRunner, follower: StateFollower) -> None:
+    def __init__(self, runner: JobRunner, follower: StateFollower, readers: ReservationReaders) -> None:
         self._runner = runner
         self._reservations = runner.reservations
         self._follower = follower
         self._state = follower.state
-        self._readers = ReservationReaders(follower.state)
+        self._readers = readers
         self.handlers: dict[type, RequestHandler] = {
             WatchReservation: self._watch_reservation,
             ConfirmReaders: self._list_readers,
@@ -79,8 +79,7 @@ class SiteJobRequests:
         job = await self._get_worker_job(identity)
         watch, release_times = None, self._readers.release_times
         if job.spec.kind is JobKind.RESERVE and job.job_id in self._state.job_plans:
-            transport = None if request.is_last else current_transport.get()
-            watch = self._readers.record_watch(job.job_id, request.reader_id, transport)
+            watch = await self._readers.record_watch(job.job_id, request, current_transport.get())
         while (reservation := self._reservations.build_reservation(job)).version == request.known_version:
             if watch and watch.received_at <= release_times.get(job.job_id, 0):
                 break
@@ -93,8 +92,9 @@ class SiteJobRequests:
     async def _list_readers(self, identity: Identity, request: ConfirmReaders) -> list[ReaderState]:
         identity.require_admin()
         self._reservations.wakeups.notify_key(job_id := request.job_id)
-        is_running = job_id in self._state.job_plans and not self._runner.tracker.has_uncommitted_end(job_id)
-        return self._readers.list_readers(job_id) if is_running else []
+        if self._runner.tracker.has_uncommitted_end(job_id):
+            return [ReaderState(0, time.time(), is_confirmed=False)]  # The release must wait for this agent's report.
+        return self._readers.list_readers(job_id) if job_id in self._state.job_plans else []
 
     async def _count_unconfirmed_readers(self, job_id: int) -> int:
         async def fetch_readers(address: str) -> list[ReaderState]:
@@ -105,15 +105,13 @@ class SiteJobRequests:
 
         deadline = time.monotonic() + PEER_TIMEOUT
         self._reservations.wakeups.notify_key(job_id)
-        while not all(reader.is_confirmed for reader in self._readers.list_readers(job_id)):
-            if time.monotonic() > deadline:
-                # A process may have moved to another agent.
-                addresses = (agent.address for agent in self._runner.config.agents if agent.site != self._runner.site)
-                replies = [*await asyncio.gather(*map(fetch_readers, addresses)), self._readers.list_readers(job_id)]
-                readers = sorted((reader for reply in replies for reader in reply), key=lambda each: each.watched_at)
-                return sum({reader.reader_id: not reader.is_confirmed for reader in readers}.values())
+        while time.monotonic() < deadline and not all(each.is_confirmed for each in self._readers.list_readers(job_id)):
             await asyncio.sleep(_CONFIRMATION_POLL_INTERVAL)
-        return 0
+        # A process may have moved to another agent, or have reached only that one.
+        addresses = (agent.address for agent in self._runner.config.agents if agent.site != self._runner.site)
+        replies = [*await asyncio.gather(*map(fetch_readers, addresses)), self._readers.list_readers(job_id)]
+        readers = sorted((reader for reply in replies for reader in reply), key=lambda each: each.watched_at)
+        return sum({reader.reader_id: not reader.is_confirmed for reader in readers}.values())
 
     async def confirm_readers(self, job_id: int) -> bool:
         """Fail a reservation if a process of it stays silent. Until that is decided, return False."""
@@ -122,7 +120,7 @@ class SiteJobRequests:
             return True
         if time.time() < self._readers.release_times[job_id] + CONFIRMATION_TIMEOUT:
             return False
-        message = f"{count} worker processes of job {job_id} are unreachable, and may have failed to read"
+        message = f"{count} worker processes or gateways of job {job_id} are unreachable, and may have failed to read"
         tracker.handle_read_failure(job_id, None, message)
         await self._runner.apply_effects()
         return True
