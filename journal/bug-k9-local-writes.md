@@ -22,3 +22,12 @@ is recorded first, and the file must have that content when the task ends.
 
 **Cost.** An open for writing takes 0.4 to 1.6 ms on a busy machine. Setuid programs gain no privileges in a job of several tasks. Removing another task's
 file now fails.
+
+**Hidden and outside files.** The first fix exempted them, and `.lock` names, to spare caches. Now every path is checked, and
+caches, temporary files and locks are [recognized](../docs/tasks.md#local-files-of-several-tasks) by their location and by the
+task's lock calls. io_uring is refused, and a task that uses Docker fails if a visible file changes without a known writer; that was
+tested with a substitute for the engine's socket.
+
+**What remains.** Two tasks that miss a cache and fill it make the same system calls as two that overwrite a result, so a result in
+a cache's location is lost unless correct programs fail too. So is one that is overwritten under a lock, like a counter. Without
+root, no interface attributes a daemon's write.

@@ -15,6 +15,7 @@ leaves a marker unless its data is saved.
 
 **Cost.** A scratch output in the job's directory must be removed by the run that saves it.
 
-**Open.** A run that overwrites its own
-task's local file makes the same system calls as a correct one with a log or a scratch file, so only `--output` can
-declare that file a result.
+**Local files.** A run that overwrites its task's local result writes as one with a scratch file does, but nothing has read
+the data. The reaper now watches each written file with inotify, and fails a run that destroys unread data of an earlier one
+(`test_run_that_destroys_an_earlier_runs_unread_file_fails`). That also fails runs which truncate one log. A result that its run
+reads back cannot be told from a scratch file.

@@ -8,8 +8,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
-| K9, K3 | Tasks overwrite each other's local file that has a hidden name, is below `__pycache__`, ends with `.lock`, is outside the submit directory and its links, or is opened by Docker's daemon or io_uring. The job completes. | `test_tasks_do_not_overwrite_a_hidden_local_file` |
-| T8-8 | A task's `{file}` runs overwrite its own local file. The job completes. | |
+| K9, K3, T8-8 | Tasks or `{file}` runs overwrite a local result that [looks like no result](bug-k9-local-writes.md): it is in a cache or a temporary directory, is hidden or outside the submit directory and written under a lock, was read before the next run, or is written by a daemon such as `sshd`. The job completes. | `test_tasks_do_not_overwrite_a_result_in_a_cache_directory` |
 | K1 | A mount reaches no broker for 15 s while it holds a lock, and another mount saves the file. `close` fails with `EIO`, which a shell outside a job ignores. | |
 | R6-8 | Two mounts guard an update with `flock` on a directory. Both get the lock, and an update is lost. Reproduced. | `test_lock_on_a_directory_excludes_another_mount` |
 | R6-11 | SQLite with `synchronous=OFF` commits on the mount and stays open. After 10 s another mount gets the lock and saves, and the first commit is lost. Reproduced. | |

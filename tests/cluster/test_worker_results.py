@@ -136,6 +136,7 @@ def test_workers_that_overwrite_each_other_fail_the_job(run_script, write):
     [
         ("for year in 2017 2018; do cat $COSTAGE_FILE_LIST > sums_$year.txt; done", []),
         ("path=$(printf 'd/%.0s' $(seq 257)); mkdir -p $path; cat $COSTAGE_FILE_LIST > $path/result.txt", []),
+        ("cat $COSTAGE_FILE_LIST > .result", []),
         ("tee tables/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
         ("tee $COSTAGE_SUBMIT_DIRECTORY/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
     ],
@@ -145,6 +146,12 @@ def test_consecutive_tasks_that_overwrite_a_file_fail_the_job(run_script, tmp_pa
     (tmp_path / "analyze.sh").write_text(script)
     result = run_script("sh analyze.sh", "--files-per-task=2", *options)
     assert result.returncode == 1 and "several workers overwrote" in result.stderr
+
+
+@require_mount
+def test_runs_of_a_single_task_that_overwrite_a_local_file_fail_the_job(run_script):
+    result = run_script("md5sum < {file} > sum")
+    assert result.returncode == 1 and "overwrote or removed 'sum'" in result.stderr
 
 
 def test_retried_task_does_not_overwrite_a_finished_tasks_file(run_script, run_costage, tmp_path):

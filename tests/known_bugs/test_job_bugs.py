@@ -31,9 +31,9 @@ def test_retry_does_not_repeat_an_append_to_a_file_of_one_task(testbed, tmp_path
 
 
 @mark_known_bug("K9")
-def test_tasks_do_not_overwrite_a_hidden_local_file(testbed, tmp_path):
-    status = run_script(testbed, "cat $COSTAGE_FILE_LIST > .result", tmp_path, files_per_task=1)
-    check_promise(status.state != "completed", f"completed with only {(tmp_path / '.result').read_text()!r}")
+def test_tasks_do_not_overwrite_a_result_in_a_cache_directory(testbed, tmp_path):
+    status = run_script(testbed, "mkdir -p .cache; cat $COSTAGE_FILE_LIST > .cache/result", tmp_path, files_per_task=1)
+    check_promise(status.state != "completed", f"completed with only {(tmp_path / '.cache/result').read_text()!r}")
 
 
 @mark_known_bug("K10")

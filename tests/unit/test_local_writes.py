@@ -4,6 +4,7 @@ import functools
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -34,13 +35,13 @@ class TracedJob:
             path.mkdir()
         (self.directory / "link").symlink_to(root / "linked")
 
-    def run_attempt(self, script, indexes=(0, 1), attempt=0, is_concurrent=False):
-        """Return the reason code of each task. `$I` is its index."""
+    def run_attempt(self, script, indexes=(0, 1), attempt=0, is_concurrent=False, run_count=1):
+        """Return the reason code of each task. `$I` is its index, and `$0` that of its run."""
         launch = Launch(
-            command=(),
+            command=("{file}",),
             working_directory=str(self.directory),
             environment={},
-            shares=[Share(index, 1, []) for index in indexes],
+            shares=[Share(index, 1, ["/data/a"] * run_count) for index in indexes],
             output_globs=(),
             output_directory="",
             grace_period=1,
@@ -55,12 +56,14 @@ class TracedJob:
 
         def run_task(worker, index):
             environment, log = {**os.environ, "I": str(index), "PYTHON": sys.executable}, str(self.job_root / "log")
-            request = CommandRequest(["sh", "-ec", script], str(self.directory), environment, log, log, False, index)
             try:
-                if worker.run_command(request):
-                    return "worker_failed"
+                for command in (["sh", "-ec", script, str(run_index)] for run_index in range(run_count)):
+                    request = CommandRequest(command, str(self.directory), environment, log, log, False, index)
+                    if worker.run_command(request):
+                        return "worker_failed"
                 collisions.TaskWrites(records, tree, index).check_contents()
             except ShareError as error:
+                print(error)
                 return error.reason_code
             return ""
 
@@ -94,6 +97,14 @@ def job(tmp_path):
         "seq 0 $I > result",
         "echo $I >> result; test $I = 0 || truncate -s 0 result",
         "echo $I > \"$(printf 'a\\377')\"",
+        "echo $I > .result",
+        "mkdir -p .results; echo $I > .results/sum",
+        "echo $I > result.lock",
+        "echo $I > ../unrelated/result",
+        "mkdir -p ../dcache; echo $I > ../dcache/result",
+        "mkdir -p cache; echo $I > cache/result",
+        "flock mutex sh -c 'echo $I > result'",
+        "exec > ../unrelated/result.h5; flock -n 1; echo $I",
     ],
 )
 def test_task_that_destroys_another_tasks_file_fails(job, script):
@@ -110,7 +121,13 @@ def test_task_that_destroys_another_tasks_file_fails(job, script):
         "echo constant > new$I; mv new$I configuration",
         "(flock 9; echo $I >> log) 9> mutex",
         "until (set -C; echo $I > mutex); do sleep 0.01; done; rm mutex",
-        "mkdir -p .cache __pycache__; echo $I | tee .cache/a __pycache__/a ../unrelated/a /dev/stderr > /dev/null",
+        "mkdir -p .cache __pycache__; echo $I | tee .cache/a __pycache__/a /dev/stderr > /dev/null",
+        "echo $I | HOME=$PWD/../unrelated tee ../unrelated/.root_hist",
+        "echo $I | NUMBA_CACHE_DIR=$PWD/../unrelated tee ../unrelated/index",
+        "(flock 9; echo $$ >&9; echo $I >> log) 9> log.lock",
+        "(until flock -n 9; do sleep 0.01; done; echo $$ >&9) 9> ../unrelated/log.lock",
+        "flock mutex sh -c 'touch ../sum; echo $(($(cat ../sum) + 1)) > ../sum'",
+        "exec 9<> .sum; flock 9; echo $(($(cat .sum) + 1)) >&9",
         "$PYTHON -c \"import sqlite3; sqlite3.connect('db', 60).executescript('create table t$I (a); vacuum')\"",
         "touch log; flock log $PYTHON -c \"file = open('log', 'r+'); file.seek(0, 2); file.write('$I')\"",
     ],
@@ -184,3 +201,67 @@ def test_no_mount_below_the_submit_directory_is_listed(tmp_path, monkeypatch):
     monkeypatch.setattr(os.path, "ismount", lambda path: os.path.basename(path) == "mounted")
     paths = SubmitTree(str(tmp_path), str(tmp_path / "jobs")).iterate_paths()
     assert sorted(map(os.path.basename, paths)) == ["c", "mounted", "plain"]
+
+
+@pytest.mark.parametrize(("is_concurrent", "expected_code"), [(False, ""), (True, OVERWRITTEN)])
+def test_temporary_file_counts_while_its_task_runs(job, is_concurrent, expected_code):
+    script = "until test $I = 0 -o -e ready0; do sleep 0.01; done; export TMPDIR=$PWD/../unrelated; "
+    script += f"echo $I | tee $TMPDIR/scratch; {BARRIER if is_concurrent else 'touch ready0'}"
+    assert job.run_attempt(script, is_concurrent=is_concurrent) == ["", expected_code]
+
+
+def test_io_uring_is_unavailable(job):
+    program = "import ctypes, errno; libc = ctypes.CDLL(None, use_errno=True); "
+    program += (
+        "assert libc.syscall(425, 1, ctypes.create_string_buffer(120)) < 0 and ctypes.get_errno() == errno.ENOSYS"
+    )
+    assert job.run_attempt(f"$PYTHON -c '{program}'", [0]) == [""]
+
+
+def test_file_that_a_container_engine_writes_fails_the_task(job, monkeypatch):
+    monkeypatch.chdir(job.directory.parent)
+    program = 'import socket; client = socket.socket(socket.AF_UNIX); client.connect("../docker.sock"); client.recv(1)'
+    with socket.create_server("docker.sock", family=socket.AF_UNIX) as server:
+        engine = "import socket; server = socket.socket(fileno=0); server.accept()[0].close(); "
+        engine += "connection = server.accept(); open('submit/result', 'w').write('1')"
+        with subprocess.Popen([sys.executable, "-c", engine], stdin=server):
+            assert job.run_attempt(f"$PYTHON -c '{program}'; echo $I > own-$I") == ["", "output_failed"]
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "echo $0 > result",
+        "echo $0 > ../unrelated/result",
+        "echo $0 1<> result",
+        "rm -f result; echo $0 > result",
+        "rm -f result-*; echo $0 > result-$0",
+        "echo $0 > new; mv new result",
+        "mkdir new; echo $0 > new/result; rm -rf out; mv new out",
+        "echo header > result; cat result; echo $0 >> result",
+        "test $0 = 0 || mv result backup; echo $0 > result",
+    ],
+)
+def test_run_that_destroys_an_earlier_runs_unread_file_fails(job, script):
+    assert job.run_attempt(script, [0], run_count=3) == [OVERWRITTEN]
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "echo $0 > scratch; cat scratch >> result",
+        "rm -f scratch; echo $0 > new; mv new scratch; cat scratch",
+        "echo $0 > scratch; rm scratch",
+        "for step in 1 2; do echo $step > result-$0; done; echo constant > configuration",
+        "touch sum; echo $(($(cat sum) + 1)) > sum",
+        "touch sum; (cat sum; echo $0) > new; mv new sum",
+        "exec 3<> sum; echo $(($(cat <&3) + 1)) 1<> sum",
+        "test $0 = 0 || mv result result-$0; echo $0 > result",
+        "echo $0 | TMPDIR=$PWD/../unrelated tee ../unrelated/scratch",
+        "(flock 9; echo $$ >&9) 9> log.lock; ln -sf input-$0 input",
+        "$PYTHON -c \"import sqlite3; sqlite3.connect('db').executescript('create table t$0 (a); vacuum')\"",
+        "git init -q; echo $0 > a; git add a; git -c user.name=a -c user.email=a@b commit -qm $0",
+    ],
+)
+def test_runs_may_reuse_a_file(job, script):
+    assert job.run_attempt(script, [0], run_count=3) == [""]

@@ -6,21 +6,24 @@ recorded, and the file must have it again when the task ends.
 
 import contextlib
 import os
+import re
 import stat
 import time
 from collections.abc import Iterator
 
+from costage.model.processes import list_descendants, list_process_directory, read_process_file, read_process_link
 from costage.model.tasks import decode_task_set, encode_task_set, subtract_task_set, unite_task_sets
 from costage.worker.errors import OverwriteError
 from costage.worker.file_operations import FileOperation, WriteMode, is_below
 from costage.worker.overwrites import hash_prefix
-from costage.worker.submit_tree import SubmitTree
+from costage.worker.submit_tree import FileKind, SubmitTree
 from costage.worker.write_records import ExpectedContent, FileRecord, WriteRecords
 
 CLOSE_TIMEOUT = 3.0
 """How long a write waits for another task to close the file, whose content is final only then."""
 _POLL_INTERVAL = 0.01
 _SQLITE_HEADER = b"SQLite format 3\0"
+_LOCK_NAME = re.compile(r"((?<![bc])lock|lockfile|lck|mutex|\.pid)$", re.IGNORECASE)
 
 
 def get_file_status(path: str) -> os.stat_result | None:
@@ -35,6 +38,14 @@ def _is_sqlite_database(path: str) -> bool:
     with contextlib.suppress(OSError), open(path, "rb") as file:
         return file.read(len(_SQLITE_HEADER)) == _SQLITE_HEADER
     return False
+
+
+def _iterate_locked_paths() -> Iterator[str]:
+    """Yield the files on which a descendant holds an exclusive lock."""
+    for process_id in list_descendants(os.getpid()):
+        for number in list_process_directory(process_id, "fd"):
+            if b" WRITE " in read_process_file(process_id, f"fdinfo/{number}"):
+                yield read_process_link(process_id, f"fd/{number}")
 
 
 def _read_size(path: str) -> int:
@@ -56,17 +67,48 @@ def _has_content(path: str, expected: ExpectedContent) -> bool:
 class TaskWrites:
     """Thread-safe."""
 
-    def __init__(self, records: WriteRecords, tree: SubmitTree, task_index: int) -> None:
+    def __init__(self, records: WriteRecords, tree: SubmitTree, task_index: int, process_id: int = 0) -> None:
+        """`process_id` is that of the writer, whose environment names its caches."""
+        self._process_id = process_id or os.getpid()
         self._records = records
         self._tree = tree
         self._index = task_index
         self._own_task = encode_task_set([task_index])
 
+    def classify_file(self, path: str) -> FileKind:
+        """A file whose writers take turns under a lock is their shared state, like a cache."""
+        if self._is_guarded_by_own_lock(path):
+            return FileKind.CACHE
+        kind = self._tree.classify_file(path, self._process_id)
+        if kind is FileKind.CACHE or (self._holds_lock() and not self._tree.is_visible(path)):
+            return FileKind.CACHE
+        return kind
+
+    def record_lock(self, operation: FileOperation) -> None:
+        # HDF5 locks each file that it writes, but never waits for its turn.
+        if _LOCK_NAME.search(operation.path) or not operation.flags & os.O_NONBLOCK:
+            self._records.record_lock(operation.path)
+
+    def _is_guarded_by_own_lock(self, path: str) -> bool:
+        return self._records.was_locked(path) and bool(_LOCK_NAME.search(path) or not self._tree.is_visible(path))
+
+    def _holds_lock(self) -> bool:
+        paths = _iterate_locked_paths() if self._process_id != os.getpid() else ()
+        return any(_LOCK_NAME.search(path) or self._records.was_locked(path) for path in paths)
+
+    def _select_protected_tasks(self, path: str, tasks: bytes) -> bytes:
+        kind = self.classify_file(path)
+        if kind is FileKind.TEMPORARY:
+            return encode_task_set(filter(self._records.is_running, decode_task_set(tasks)))
+        return tasks if kind is FileKind.RESULT else b""
+
     def _find_concurrent_writers(self, record: FileRecord, path: str, mode: WriteMode) -> set[int]:
         keeps_content = mode in (WriteMode.APPEND, WriteMode.UPDATE)
         tasks = {index for index, appends in record.open_tasks.items() if not (appends and keeps_content)}
         tasks.discard(self._index)
-        is_exempt = tasks and (not self._tree.contains_file(path) or (keeps_content and _is_sqlite_database(path)))
+        is_exempt = tasks and (
+            self.classify_file(path) is FileKind.CACHE or (keeps_content and _is_sqlite_database(path))
+        )
         return set() if is_exempt else tasks
 
     @contextlib.contextmanager
@@ -102,10 +144,10 @@ class TaskWrites:
             if other_writers and record.replacing_task != self._index:
                 record.replacing_task = None
                 is_unsaved = status and stat.S_ISREG(status.st_mode) and not self._records.is_saved(status)
-                if not (is_unsaved and self._tree.contains_file(path)):
+                if not is_unsaved:
                     record.writers = b""
                 elif is_open or mode is not WriteMode.APPEND:
-                    self._protect_content(record, operation, other_writers, is_open)
+                    self._protect_content(record, operation, self._select_protected_tasks(path, other_writers), is_open)
             previous_writers, record.writers = record.writers, unite_task_sets(record.writers, writers)
             if mode is WriteMode.REMOVE:
                 record.writers = subtract_task_set(record.writers, self._own_task)
@@ -117,7 +159,7 @@ class TaskWrites:
 
     def _protect_content(self, record: FileRecord, operation: FileOperation, writers: bytes, is_open: bool) -> None:
         path, is_update = operation.path, operation.mode is WriteMode.UPDATE
-        if not (size := _read_size(path)) and not is_open:
+        if not writers or (not (size := _read_size(path)) and not is_open):
             record.writers = encode_task_set(record.open_tasks)
             return
         # Two descriptors without O_APPEND write over each other, so any growth may then have destroyed data.
@@ -132,6 +174,8 @@ class TaskWrites:
             not records.unrecorded_tasks
             or status.st_mtime < records.submitted_at
             or not is_below(path, self._tree.root)
+            or _LOCK_NAME.search(path)
+            or self.classify_file(path) is not FileKind.RESULT
         ):
             return
         if not (
@@ -139,28 +183,31 @@ class TaskWrites:
             or (operation.mode is WriteMode.UPDATE and _is_sqlite_database(path))
         ):
             raise OverwriteError(
-                f"the task may not overwrite {self._format_name(path)!r}, because a finished task may have written it, "
+                f"the task may not overwrite {self.format_name(path)!r}, because a finished task may have written it, "
                 "in an attempt whose records are not at this site: remove that file if it is no result, and retry"
             )
 
-    def _format_name(self, path: str) -> str:
+    def format_name(self, path: str) -> str:
         return path.removeprefix(f"{self._tree.root}/")
+
+    def is_destroyed(self, expected: ExpectedContent) -> bool:
+        if self._is_guarded_by_own_lock(path := os.fsdecode(expected.path)) or _has_content(path, expected):
+            return False
+        # Another task may be writing the same bytes again.
+        with self._lock_closed_file(path, WriteMode.UPDATE):
+            return not _has_content(path, expected)
 
     def check_contents(self) -> None:
         """Raise if the task, in any of its runs, has destroyed data that counts. Call this after its last command."""
         names, overwritten_tasks = [], set()
         for expected in self._records.list_expected_contents(self._index):
-            if writers := self._records.remove_reruns(expected.writers, expected.attempt):
-                if _has_content(path := os.fsdecode(expected.path), expected):
-                    continue
-                # A third task may be writing the same bytes again.
-                with self._lock_closed_file(path, WriteMode.UPDATE):
-                    if not _has_content(path, expected):
-                        names.append(self._format_name(path))
-                        overwritten_tasks |= decode_task_set(writers)
+            writers = self._records.remove_reruns(expected.writers, expected.attempt)
+            if writers and self.is_destroyed(expected):
+                names.append(self.format_name(os.fsdecode(expected.path)))
+                overwritten_tasks |= decode_task_set(writers)
         if names:
             raise OverwriteError(
-                f"several workers overwrote {names[0]!r} in the submit directory, or one removed it: "
+                f"several workers overwrote {names[0]!r}, or one removed it: "
                 "put {index} in the file's name, or match it with --output, and submit the job again",
                 overwritten_tasks,
             )

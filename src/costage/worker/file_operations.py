@@ -2,6 +2,7 @@
 
 import ctypes
 import enum
+import fcntl
 import os
 import re
 import sys
@@ -22,6 +23,7 @@ class WriteMode(enum.Enum):
     """Writes in place, at any offset."""
     REPLACE = enum.auto()
     REMOVE = enum.auto()
+    LOCK = enum.auto()
 
 
 class FileOperation(NamedTuple):
@@ -120,6 +122,11 @@ def _decode_open(thread_id: int, descriptor: int, address: int, flags: int) -> F
     )
 
 
+def connects_to_container_engine(call: SystemCall) -> bool:
+    address = _read_memory(call.thread_id, call.arguments[1], min(call.arguments[2], _PATH_MAX))
+    return address[2:].partition(b"\0")[0].endswith((b"docker.sock", b"podman.sock"))
+
+
 def decode_call(call: SystemCall) -> FileOperation:
     """The result's `path` is empty for a file that is not local. Raises OSError if the thread cannot be inspected."""
     thread_id, arguments = call.thread_id, call.arguments
@@ -139,6 +146,9 @@ def decode_call(call: SystemCall) -> FileOperation:
         case "truncate" | "ftruncate":
             path = _read_path(thread_id, descriptor, address if call.name == "truncate" else None, follows_link=True)
             return FileOperation(path, WriteMode.UPDATE)
+        case "flock" | "fcntl":
+            flags = os.O_NONBLOCK if call.name == "flock" and arguments[1] & (fcntl.LOCK_NB | fcntl.LOCK_UN) else 0
+            return FileOperation(_read_path(thread_id, descriptor, None, follows_link=True), WriteMode.LOCK, flags)
         case "unlink" | "unlinkat":
             return FileOperation(_read_path(thread_id, descriptor, address, follows_link=False), WriteMode.REMOVE)
     path = _read_path(thread_id, arguments[2], arguments[3], follows_link=False)

@@ -5,6 +5,7 @@ import ctypes
 import os
 import struct
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 from costage.model.linux import call_libc
@@ -24,22 +25,34 @@ class Inotify:
         self._paths: defaultdict[int, set[Path]] = defaultdict(set)
         """By watch id. Links give one directory several paths."""
 
-    def add_watch(self, path: Path) -> None:
-        self._paths[call_libc("inotify_add_watch", self.descriptor, bytes(path), self._mask)].add(path)
+    def add_watch(self, path: Path) -> int:
+        """Return the watch id, which is the same for all names of an inode."""
+        watch_id = call_libc("inotify_add_watch", self.descriptor, bytes(path), self._mask)
+        self._paths[watch_id].add(path)
+        return watch_id
 
-    def read_events(self) -> list[tuple[Path, int]]:
-        """Return the path and the mask of each queued event."""
-        events = []
+    def remove_watch(self, watch_id: int) -> None:
+        self._paths.pop(watch_id, None)
+        with contextlib.suppress(OSError):  # It has ended with its inode.
+            call_libc("inotify_rm_watch", self.descriptor, watch_id)
+
+    def iterate_events(self) -> Iterator[tuple[int, str, int]]:
+        """Yield the watch id, the name in a watched directory, and the mask of each queued event."""
         with contextlib.suppress(BlockingIOError):
             while data := os.read(self.descriptor, 1 << 16):
                 offset = 0
                 while offset < len(data):
                     watch_id, mask, length = _EVENT_HEADER.unpack_from(data, offset)
                     offset += _EVENT_HEADER.size + length
-                    name = os.fsdecode(data[offset - length : offset].rstrip(b"\0"))
                     self.has_overflowed |= bool(mask & _IN_Q_OVERFLOW)
-                    events += [(path / name, mask) for path in self._paths.get(watch_id, ())]
-        return events
+                    yield watch_id, os.fsdecode(data[offset - length : offset].rstrip(b"\0")), mask
+                if len(data) < 1 << 15:
+                    return  # The queue was empty, and a busy writer would refill it for ever.
+
+    def read_events(self) -> list[tuple[Path, int]]:
+        """Return the path and the mask of each queued event."""
+        events = self.iterate_events()
+        return [(path / name, mask) for watch_id, name, mask in events for path in self._paths.get(watch_id, ())]
 
     def close(self) -> None:
         os.close(self.descriptor)

@@ -10,6 +10,8 @@ from typing import Literal
 
 import msgspec
 
+from costage.model.shares import list_placeholders
+
 STREAMS = ("stdout", "stderr")
 LOSS_CODES = ("workers_lost", "terminated", "mount_failed")
 """Failures of a task that its command did not cause."""
@@ -43,6 +45,11 @@ class Launch(msgspec.Struct, frozen=True, kw_only=True):
     submitted_at: float = 0.0
     overwriting_tasks: bytes = b""
     """`JobStatus.overwriting_tasks`"""
+
+    @property
+    def has_several_runs(self) -> bool:
+        """Whether a task runs its command more than once."""
+        return "file" in list_placeholders(self.command) and any(len(task.paths) > 1 for task in self.shares)
 
 
 class Assignments(msgspec.Struct, frozen=True):

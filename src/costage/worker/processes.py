@@ -1,6 +1,7 @@
 """The supervisor's side of its workers' reapers."""
 
 import contextlib
+import gc
 import os
 import signal
 import socket
@@ -24,6 +25,7 @@ class WorkerProcess:
         self.reaper_id = os.fork()
         if not self.reaper_id:
             try:
+                gc.freeze()  # The finalizer of an inherited file would close a descriptor whose number is reused.
                 # A reaper exits at the end of its channel, so it must not hold the supervisor's end of any.
                 os.closerange(3, reaper_socket.fileno())
                 os.closerange(reaper_socket.fileno() + 1, os.sysconf("SC_OPEN_MAX"))

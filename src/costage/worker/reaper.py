@@ -77,6 +77,8 @@ class Reaper:
             try:
                 with self._tracer.trace_command(request.task_index) if self._tracer else contextlib.nullcontext():
                     reply = CommandReply(self._run_command(request))
+                if self._tracer and not reply.exit_status:
+                    self._tracer.check_earlier_runs()
             except ShareError as error:
                 reply = CommandReply(reason_code=error.reason_code, reason=str(error))
             except OSError as error:

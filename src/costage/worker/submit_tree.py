@@ -1,55 +1,91 @@
-"""The local files that tasks must not overwrite: those that visible names of the submit directory lead to."""
+"""Which local files may be results. Any may, unless its location makes it a cache or a temporary file."""
 
 import contextlib
+import enum
 import itertools
 import os
 import re
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
+from costage.client.counters import COUNTER_DIRECTORY_VARIABLE
+from costage.model.processes import read_process_file
 from costage.worker.file_operations import is_below, resolve_path
 from costage.worker.mount import MOUNT_PREFIX
 
 _MAX_SEARCHED_ENTRY_COUNT = 100_000
 _SQLITE_SUFFIX = re.compile(r"-(journal|wal|shm)$")
+_INTERNAL_PATH = re.compile(rf"/({MOUNT_PREFIX}|(__pycache__|\.git|\.hg|\.svn)/|(fontlist-[^/]*\.json|lock\.mdb)$)")
+"""Python, version control, matplotlib and LMDB rewrite these files even for a program that only reads."""
+_CACHE_NAME = re.compile(r"(?<![a-z])c?caches?(dir)?(?![a-z])", re.IGNORECASE)
+_STATE_VARIABLE = re.compile(rf"XDG_(\w+_HOME|RUNTIME_DIR)|MPLCONFIGDIR|{COUNTER_DIRECTORY_VARIABLE}")
+
+
+class FileKind(enum.Enum):
+    RESULT = enum.auto()
+    TEMPORARY = enum.auto()
+    """Its data counts only while its writer's command runs."""
+    CACHE = enum.auto()
 
 
 def _is_visible_below(path: str, directory: str) -> bool:
     return is_below(path, directory) and "/." not in path.removeprefix(directory.rstrip("/"))
 
 
+def _read_path_variables(process_id: int) -> dict[str, str]:
+    return dict(re.findall(r"(?:^|\0)(\w+)=(/[^\0]*)", os.fsdecode(read_process_file(process_id, "environ"))))
+
+
+def _resolve_paths(paths: Iterable[str | None]) -> list[str]:
+    return [real_path for path in paths if path and (real_path := resolve_path(os.getpid(), path))]
+
+
 class SubmitTree:
     def __init__(self, directory: str, job_root: str) -> None:
         """`job_root` holds the supervisors' files, and may be below `directory`."""
         self.root = os.path.realpath(directory)
-        self._temporary_directory = os.path.realpath(os.environ.get("TMPDIR") or "/tmp")
         excluded = ["/proc", "/sys", os.path.realpath(job_root)]
-        if is_below(self._temporary_directory, self.root):
-            excluded.append(self._temporary_directory)
         self._excluded_directories = [path for path in excluded if not is_below(self.root, path)]
         self._link_results: dict[str, bool] = {}
 
     def may_contain(self, path: str) -> bool:
-        """Decide from the real `path` alone, without a search for links."""
+        """Decide from the real `path` alone whether it may be a result."""
         if not path or any(is_below(path, directory) for directory in self._excluded_directories):
             return False
-        if is_below(path, self.root) and not _is_visible_below(path, self.root):
-            return False
         is_sqlite_log = _SQLITE_SUFFIX.search(path) and os.path.exists(_SQLITE_SUFFIX.sub("", path))
-        return not (is_sqlite_log or path.endswith(".lock") or "/__pycache__/" in path or f"/{MOUNT_PREFIX}" in path)
+        return not (is_sqlite_log or _INTERNAL_PATH.search(path))
 
-    def contains_file(self, path: str) -> bool:
-        """`path` has passed `may_contain`. Call this only for a file that two tasks write, since it may search."""
-        if not is_below(path, self.root) and path not in self._link_results:
-            self._link_results[path] = self._has_link_to(path)
-        return self._link_results.get(path, True)
+    def classify_file(self, path: str, process_id: int) -> FileKind:
+        """`path` has passed `may_contain`, and `process_id` is writing it. This may search for links."""
+        variables = _read_path_variables(process_id)
+        names = [name for name in variables if _CACHE_NAME.search(name) or _STATE_VARIABLE.fullmatch(name)]
+        homes = _resolve_paths([variables.get("HOME"), os.path.expanduser("~")])
+        temporary_directories = _resolve_paths([variables.get("TMPDIR"), "/tmp", "/var/tmp"])
+        parent = os.path.dirname(path)
+        if self._is_in_directory(path, _resolve_paths(["/dev/shm", *map(variables.get, names)])):
+            return FileKind.CACHE
+        is_program_state = any(path.startswith(os.path.join(home, ".")) for home in homes)
+        if (is_program_state or _CACHE_NAME.search(os.path.relpath(parent, self.root))) and not self.is_visible(path):
+            return FileKind.CACHE
+        return FileKind.TEMPORARY if self._is_in_directory(path, temporary_directories) else FileKind.RESULT
 
-    def _has_link_to(self, path: str) -> bool:
-        paths = self.iterate_paths()
-        if any(_is_visible_below(path, each) for each in itertools.islice(paths, _MAX_SEARCHED_ENTRY_COUNT)):
-            return True
-        # After an incomplete search, only caches and temporary files are taken to be no results.
-        return any(paths) and "/." not in path and not is_below(path, self._temporary_directory)
+    def _is_in_directory(self, path: str, directories: list[str]) -> bool:
+        """Subdirectories of one that holds the submit directory may have results too, and so may a link's target."""
+        return any(
+            os.path.dirname(path) == directory != self.root
+            if is_below(self.root, directory)
+            else is_below(path, directory)
+            for directory in directories
+        ) and (is_below(path, self.root) or not self.is_visible(path))
+
+    def is_visible(self, path: str) -> bool:
+        """Return whether names of the submit directory that are not hidden lead to `path`. This may search."""
+        if is_below(path, self.root):
+            return _is_visible_below(path, self.root)
+        if path not in self._link_results:
+            paths = itertools.islice(self.iterate_paths(), _MAX_SEARCHED_ENTRY_COUNT)
+            self._link_results[path] = any(_is_visible_below(path, each) for each in paths)
+        return self._link_results[path]
 
     def iterate_paths(self) -> Iterator[str]:
         """Yield the real path of each entry, breadth first. Only a link leads into another file system."""

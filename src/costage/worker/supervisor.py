@@ -72,7 +72,8 @@ class WorkerSupervisor:
         self._submit_tree = SubmitTree(launch.working_directory, str(directory.path.parent))
         self._write_records: WriteRecords | None = None
         create_tracer = None
-        if (launch.task_count > 1 or names_submit_directory(launch)) and launch.environment.get(TRACE_VARIABLE) != "0":
+        needs_tracer = launch.task_count > 1 or launch.has_several_runs or names_submit_directory(launch)
+        if needs_tracer and launch.environment.get(TRACE_VARIABLE) != "0":
             self._write_records = WriteRecords(directory.write_records_path, launch)
             create_tracer = functools.partial(WriteTracer, self._write_records, self._submit_tree)
         self._recorder = ProgressRecorder(directory.get_progress_path(rank))

@@ -57,6 +57,7 @@ class WriteRecords:
         self.attempt = launch.attempt
         self.submitted_at = launch.submitted_at
         self.overwriting_tasks = decode_task_set(launch.overwriting_tasks)
+        self.has_several_tasks, self.has_several_runs = launch.task_count > 1, launch.has_several_runs
         directory.mkdir(exist_ok=True)
         temporary_path = directory / secrets.token_hex()
         temporary_path.write_bytes(encode_task_set(share.index for share in launch.shares))
@@ -83,6 +84,26 @@ class WriteRecords:
 
     def has_record(self, path: str) -> bool:
         return os.path.exists(self._get_record_path(path))
+
+    def record_lock(self, path: str) -> None:
+        Path(f"{self._get_record_path(path)}.locked").touch()
+
+    def was_locked(self, path: str) -> bool:
+        return os.path.exists(f"{self._get_record_path(path)}.locked")
+
+    @contextlib.contextmanager
+    def mark_running(self, task_index: int) -> Iterator[None]:
+        with (self._directory / f"{task_index}.running").open("wb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            yield
+
+    def is_running(self, task_index: int) -> bool:
+        with (self._directory / f"{task_index}.running").open("a+b") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return True
+        return False
 
     @contextlib.contextmanager
     def lock_record(self, path: str) -> Iterator[FileRecord]:

@@ -15,7 +15,8 @@ from costage.model.linux import get_cached_file_identity
 from costage.model.processes import iterate_process_tree, list_process_directory, read_named_fields
 from costage.worker.collisions import TaskWrites, get_file_status
 from costage.worker.errors import OverwriteError, ShareError
-from costage.worker.file_operations import FileOperation, WriteMode, decode_call
+from costage.worker.file_operations import FileOperation, WriteMode, connects_to_container_engine, decode_call
+from costage.worker.run_results import RunResults
 from costage.worker.seccomp import SystemCall, SystemCallListener
 from costage.worker.submit_tree import SubmitTree
 from costage.worker.write_records import WriteRecords
@@ -59,7 +60,8 @@ class WriteTracer:
         """Call this in the thread that starts the commands."""
         self._records = records
         self._tree = tree
-        self._task_index = 0
+        self._task_index = -1
+        self._run_results: RunResults | None = None
         self._error: ShareError | None = None
         self._filter_error = self._inspection_error = ""
         self._open_files: dict[tuple[str, int], object] = {}
@@ -88,17 +90,28 @@ class WriteTracer:
     @contextlib.contextmanager
     def trace_command(self, task_index: int) -> Iterator[None]:
         """The block runs a command until its last process has exited."""
+        if self._records.has_several_runs and task_index != self._task_index:
+            if self._run_results:
+                self._run_results.close()
+            self._run_results = RunResults()
         self._task_index, self._error, self._inspection_error = task_index, None, ""
         started_at = time.time() - _TIMESTAMP_RESOLUTION
         try:
-            yield
+            with self._records.mark_running(task_index):
+                yield
         finally:
             self._pending_calls.join()
             self._has_opened.set()
         if self._error:
             raise self._error
-        if cause := self._filter_error or self._inspection_error:
+        cause = self._filter_error or self._inspection_error
+        if cause and (self._records.has_several_tasks or self._records.has_several_runs):
             self._require_recorded_changes(started_at, cause)
+
+    def check_earlier_runs(self) -> None:
+        """Call this after each successful command."""
+        if self._run_results:
+            self._run_results.finish_run(TaskWrites(self._records, self._tree, self._task_index))
 
     def _require_recorded_changes(self, started_at: float, cause: str) -> None:
         for path in self._tree.iterate_paths():
@@ -144,6 +157,11 @@ class WriteTracer:
 
     def _handle_call(self, call: SystemCall) -> None:
         try:
+            if call.name == "connect":
+                with contextlib.suppress(PermissionError):
+                    if connects_to_container_engine(call):
+                        self._inspection_error = "a container engine ran processes for the task"
+                return
             operation = decode_call(call)
         except (FileNotFoundError, ProcessLookupError):
             return  # The thread was killed, or its descriptor is invalid.
@@ -152,7 +170,10 @@ class WriteTracer:
             return
         if not self._tree.may_contain(operation.path):
             return
-        writes, status = TaskWrites(self._records, self._tree, self._task_index), get_file_status(operation.path)
+        writes = TaskWrites(self._records, self._tree, self._task_index, call.thread_id)
+        if operation.mode is WriteMode.LOCK:
+            return writes.record_lock(operation)
+        status = get_file_status(operation.path)
         if (source := get_file_status(operation.source_path)) and stat.S_ISDIR(source.st_mode):
             for moved_file in _iterate_moved_files(operation):
                 with writes.record_operation(moved_file):
@@ -166,7 +187,9 @@ class WriteTracer:
                 self._record_closes({key: self._open_files.get(key, object())})
             with writes.record_operation(operation) as has_effect:
                 if has_effect:
-                    self._execute_call(call, operation)
+                    runs = self._run_results
+                    with runs.record_operation(operation, writes) if runs else contextlib.nullcontext():
+                        self._execute_call(call, operation)
 
     def _execute_call(self, call: SystemCall, operation: FileOperation) -> None:
         """Return once the file shows the call's effect, so that the next holder of its record's lock sees it."""
