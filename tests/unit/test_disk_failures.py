@@ -1,6 +1,8 @@
 """How a piece store notices that its disk fails."""
 
+import contextlib
 import errno
+import itertools
 import os
 import resource
 import signal
@@ -90,10 +92,27 @@ def test_unreadable_inode_counts_as_a_lost_piece_and_is_replaced(store, monkeypa
 def test_failed_disk_is_noticed_by_its_first_read_without_a_scan_of_the_piece(store, monkeypatch):
     reads = []
     inject_error(monkeypatch, "pread", errno.EIO, lambda *arguments: not reads.append(arguments))
-    assert store.verify_piece(KEY) == []
+    with pytest.raises(DiskError, match="EIO"):
+        store.verify_piece(KEY)
     assert "EIO" in store.read_error and len(reads) < 10
 
 
-def test_skipped_scan_counts_as_a_read_error_so_that_no_block_is_erased(store):
-    (piece := store.load_piece(KEY)).scan_blocks(is_disk_readable=False)
-    assert piece.has_read_error
+def test_rewrite_on_an_unreadable_disk_erases_no_block(store, monkeypatch):
+    with monkeypatch.context() as patches, pytest.raises(DiskError):
+        inject_error(patches, "pread", errno.EIO)
+        store.delete_blocks(KEY, ())
+    assert store.describe_piece(KEY).block_numbers == [0]
+
+
+@pytest.mark.parametrize("method_name", ["verify_piece", "describe_piece"])
+@pytest.mark.parametrize(
+    ("function_name", "first_index", "error_count"),
+    [("open", 0, 1), *itertools.product(["pread"], range(7), [1, 10**6])],
+)
+def test_transient_read_errors_lose_no_block(store, monkeypatch, method_name, function_name, first_index, error_count):
+    call_indexes, failed_indexes = itertools.count(), range(first_index, first_index + error_count)
+    expected = store.describe_piece(KEY)
+    with monkeypatch.context() as patches, contextlib.suppress(DiskError):
+        inject_error(patches, function_name, errno.EIO, lambda *_: next(call_indexes) in failed_indexes)
+        assert getattr(store, method_name)(KEY) in (expected, expected.block_numbers)
+    assert KEY in store.inventory and store.describe_piece(KEY) == expected

@@ -220,7 +220,12 @@ def test_any_damage_loses_only_the_blocks_that_it_touches(tmp_path_factory, data
 
 async def test_blocks_quarantined_by_a_transient_read_error_are_recovered(store):
     write_blocks(store, BLOCKS)
-    with fail_calls(errno.EIO, names=["pread"]):
+
+    def fail_piece_reads(name, descriptor, length, offset):
+        if os.path.samefile(f"/proc/self/fd/{descriptor}", get_path(store)):
+            raise OSError(errno.EIO, f"cannot read offset {offset}")
+
+    with intercept_calls(fail_piece_reads, ["pread"]):
         assert store.verify_piece(KEY) == []
     with contextlib.closing(Disk(store)) as disk:
         await scrub_pieces(disk, rate=1e9)

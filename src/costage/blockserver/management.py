@@ -161,4 +161,6 @@ class Manager:
             if encoded_size > MAX_MESSAGE_SIZE // 16:
                 next_key = piece.key
                 break
+        if any(piece.record and not piece.label for piece in pieces):
+            self._store.require_readable_disk()  # An unreadable label counts as absent.
         return InventoryPage(inventory.inventory_id, pieces, next_key)

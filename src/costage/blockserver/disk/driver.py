@@ -20,7 +20,7 @@ from costage.blockserver.disk.writeback import Writeback
 from costage.model.errors import IntegrityError
 from costage.model.linux import populate_memory
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.block import PieceKey
+from costage.protocol.block import DiskError, PieceKey
 
 WRITE_BUFFER_COUNT = 16
 HUNG_DISK_TIMEOUT = 120.0
@@ -198,5 +198,6 @@ class Disk:
             raise self._diagnose_piece(operation.piece)
 
     def _diagnose_piece(self, piece: PieceFile) -> IntegrityError:
-        self.store.verify_piece(piece.key)
+        with contextlib.suppress(DiskError):  # The server's status reports it.
+            self.store.verify_piece(piece.key)
         return IntegrityError(f"piece {piece.key} is truncated or unreadable")

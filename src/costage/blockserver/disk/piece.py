@@ -197,16 +197,14 @@ class PieceFile:
         self.end_offset = offset
         return True
 
-    def scan_blocks(self, *, is_disk_readable: bool = True) -> None:
+    def scan_blocks(self) -> None:
         """Set `blocks` to the intact blocks, including those that the index omits after a transient read error."""
         if not self.load_index():
             self.end_offset = max(self.end_offset, self.get_size())
         indexed = {offset: (number, length) for number, (offset, length) in self.blocks.items()}
         self.blocks = {}
         offset = PAGE_SIZE
-        # On a failed disk, the scan and the piece's readers would wait for the error of every page.
-        self.has_read_error |= not is_disk_readable
-        while is_disk_readable and offset < self.end_offset:
+        while offset < self.end_offset:
             number, length = indexed.get(offset) or self._read_block_header(offset)
             if length and self._read_block(number, offset, length):
                 self.blocks[number] = offset, length

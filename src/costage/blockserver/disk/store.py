@@ -14,8 +14,9 @@ import tempfile
 import threading
 import time
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -39,6 +40,8 @@ _FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _MEDIUM_ERRNOS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
 PROBE_INTERVAL = 10.0
 """The page cache can hide a failed disk. A probe takes about five seeks, which is 0.6% of a hard disk's time."""
+
+_Result = TypeVar("_Result")
 
 
 class _DiskLabel(msgspec.Struct, frozen=True):
@@ -132,11 +135,11 @@ class PieceStore:
     def describe_piece(self, key: PieceKey) -> PieceInfo | None:
         try:
             piece = self.load_piece(key)
-            return PieceInfo(key, sorted(piece.blocks), piece.get_size(), piece.read_record())
+            return PieceInfo(key, sorted(piece.blocks), piece.get_size(), self._retry_read(piece.read_record))
         except BlockMissingError:
             return None
         except OSError as error:
-            if error.errno in _MEDIUM_ERRNOS:
+            if error.errno in _MEDIUM_ERRNOS and self._probe_reads():
                 return PieceInfo(key, sorted(piece.blocks), 0, b"")
             raise _convert_error(error, f"read piece {key}") from error
 
@@ -242,7 +245,7 @@ class PieceStore:
         with contextlib.suppress(BlockMissingError), self._guard_write(write), self._lock_piece(key):
             piece = self._load_piece(key)
             if piece.has_quarantined_space():
-                piece.scan_blocks(is_disk_readable=self._probe_reads())
+                self._scan_piece(piece)
                 if piece.has_read_error:
                     return
             if kept_numbers := sorted(piece.blocks.keys() - block_numbers, key=piece.blocks.__getitem__):
@@ -273,7 +276,7 @@ class PieceStore:
         with self._lock_piece(key), contextlib.suppress(BlockMissingError):
             piece = self._load_piece(key)
             indexed_blocks = piece.blocks
-            piece.scan_blocks(is_disk_readable=self._probe_reads())
+            self._scan_piece(piece)
             if piece.blocks != indexed_blocks:
                 numbers = sorted(indexed_blocks.keys() - piece.blocks.keys())
                 logger.warning("piece %s: quarantined %d blocks, starting with %s", key, len(numbers), numbers[:10])
@@ -317,6 +320,32 @@ class PieceStore:
         except OSError as error:
             self.read_error = str(_convert_error(error, f"read {self._label_path}"))
         return self.read_error is None
+
+    def require_readable_disk(self) -> None:
+        """A disk that cannot read may recover, so its errors are no evidence about one piece."""
+        if not self._probe_reads():
+            raise DiskError(self.read_error or f"cannot read {self._label_path}")
+
+    def _retry_read(self, read: Callable[[], _Result]) -> _Result:
+        """Repeat `read` once after a medium error, which a reset of the disk may have caused."""
+        try:
+            return read()
+        except OSError as error:
+            if error.errno not in _MEDIUM_ERRNOS:
+                raise
+        self.require_readable_disk()
+        return read()
+
+    def _scan_piece(self, piece: PieceFile) -> None:
+        """Omit an unreadable block only if it fails again on a readable disk."""
+        # On a failed disk, the scan and the piece's readers would wait for the error of every page.
+        self.require_readable_disk()
+        for _ in range(2):
+            piece.has_read_error = False
+            piece.scan_blocks()
+            if not piece.has_read_error:
+                return
+            self.require_readable_disk()
 
     def list_tombstones(self, after_key: PieceKey | None, limit: int, min_generation: int = 0) -> list[PieceKey]:
         try:
@@ -462,9 +491,9 @@ class PieceStore:
 
     def _load_piece(self, key: PieceKey) -> PieceFile:
         try:
-            piece = PieceFile(self._get_piece_path(key), key)
+            piece = self._retry_read(lambda: PieceFile(self._get_piece_path(key), key))
             if not piece.load_index():
-                piece.scan_blocks(is_disk_readable=self._probe_reads())
+                self._scan_piece(piece)
                 logger.warning("piece %s: rebuilt a corrupt index, with %d intact blocks", key, len(piece.blocks))
                 self._save_scanned_index(piece)
                 self._update_piece(key, piece.get_size())
