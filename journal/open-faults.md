@@ -63,12 +63,8 @@ None has a test yet.
 
 Models found these by reading, or saw them once. None has been tried.
 
-- A restore takes "lost and draining" from the backup, so its search may skip a server that has since returned with newer outputs.
-- A restore counts an output without pieces or markers as removed if its disks are present, but a disk that returns old keeps its id.
-- After the loss of all state, a ban before the restore may replace the backup's quota by the default.
 - After the loss of an agent's disk, `costage logs` of a failed job printed nothing and exited with 0.
 - A lookup may trust a reverted etcd member if fewer than half of the sites answer in 5 s. A broker's uncommitted position may block lookups.
-- Transient `EIO` on several disks may cause an early `copies_lost`.
 - The timeouts of silent movers and sites restart at each failover.
 
 ## Checks

@@ -11,6 +11,7 @@ from costage.blockserver.disk.store import parse_piece_name
 from costage.client.session import Session
 from costage.model.errors import UnavailableError
 from costage.model.records import ServerState
+from costage.protocol.block_admin import TOMBSTONE_LIFETIME
 from costage.protocol.user_api import RenameOutput
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
@@ -32,15 +33,19 @@ def run_admin_command(testbed, *arguments):
     return result.stdout
 
 
-def restore_without_present_layouts(testbed, path):
-    """Make the search copy the later replicas, as it does after the loss of every copy of the state."""
-    program = (
-        "import runpy, costage.store.backup as backup; from costage.model.records import MissingNames; "
-        "backup.keep_present_outputs = lambda restored, present: MissingNames.NONE; "
-        "runpy.run_module('costage', run_name='__main__')"
-    )
+def restore_with_patch(testbed, path, patch):
+    program = f"import runpy, costage.store.backup as backup; {patch}; runpy.run_module('costage', run_name='__main__')"
     command = [sys.executable, "-c", program, "admin", "restore", "--force", path]
     testbed.run_command("east", command, user="admin", timeout=90, check=True)
+
+
+def restore_without_present_layouts(testbed, path):
+    """Make the search copy the later replicas, as it does after the loss of every copy of the state."""
+    patch = (
+        "from costage.model.records import MissingNames; "
+        "backup.keep_present_outputs = lambda restored, present: MissingNames.NONE"
+    )
+    restore_with_patch(testbed, path, patch)
 
 
 def apply_faults(processes, *actions):
@@ -316,5 +321,9 @@ def test_delayed_rename_and_expired_removal_survive_the_loss_of_all_control_stat
     erase_control_state(testbed)
     apply_faults(testbed.config.servers, testbed.faults.restart_process)
     testbed.wait_until_ready()
-    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    patch = (
+        f"logged = backup.load_backup({str(tmp_path / 'backup')!r}); logged.state.time -= {TOMBSTONE_LIFETIME}; "
+        "backup.load_backup = lambda path: logged"
+    )
+    restore_with_patch(testbed, tmp_path / "backup", patch)
     testbed.run_function("west", check_directory, "names", {"names/new": "content"})

@@ -18,16 +18,25 @@ from costage.model.errors import (
     UploadExpiredError,
 )
 from costage.model.placement import derive_request_key
-from costage.model.records import Maintenance, MissingNames, RecallCompletion, Replica, ReplicaState, UploadManifest
+from costage.model.records import (
+    Maintenance,
+    MissingNames,
+    RecallCompletion,
+    Replica,
+    ReplicaState,
+    ServerState,
+    UploadManifest,
+)
 from costage.model.segments import CatalogSegment
 from costage.model.state import ClusterState
 from costage.protocol.admin_api import SetDraining
 from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import InventoryPage, PieceInfo
+from costage.protocol.block_admin import TOMBSTONE_LIFETIME, InventoryPage, PieceInfo
 from costage.protocol.upload_api import ReserveUpload
 from costage.protocol.user_api import ListDirectory, RemoveOutput, RenameOutput
 from costage.store.recovery import begin_recovery
 from costage.store.restored_outputs import keep_present_outputs
+from costage.store.restored_settings import keep_present_settings
 from tests.unit.test_broker_storage import CHECKSUM, LOST_TIMEOUT, PATH, SERVICE, USER, Cluster
 
 
@@ -125,8 +134,9 @@ class RestorableCluster(Cluster):
         present, self.state = self.state, ClusterState()
         self.state.replace_with(backup)
         missing_names = MissingNames.ANY if backup.sequence else MissingNames.LATEST
+        present.time = self.now
+        keep_present_settings(self.state, present if has_present_state else ClusterState())
         if has_present_state:
-            present.time = self.now
             missing_names = keep_present_outputs(self.state, present)
         begin_recovery(self.state, 2, self.now, missing_names)
         self.restart_broker()
@@ -449,6 +459,7 @@ def test_rename_that_only_a_late_site_has_stored_delays_lookups_but_one_late_ser
 def test_output_without_pieces_and_markers_is_removed_or_fails_its_readers(cluster, disk_id):
     cluster.save_output("removed")
     backup = cluster.create_backup()
+    cluster.now += TOMBSTONE_LIFETIME + 1
     cluster.disks.clear()
     for name in cluster.state.servers:
         cluster.disks[name].disk_id = disk_id
@@ -548,3 +559,33 @@ def test_server_that_was_searched_before_a_failover_delays_no_lookup(cluster):
     cluster.stopped.add("east-0")
     cluster.run_search()
     assert [file.path for file in cluster.core.context.namespace.resolve_dataset([DIRECTORY])] == [PATH]
+
+
+def test_output_that_old_disks_lack_fails_its_dataset(cluster):
+    cluster.save_output("first")
+    backup = cluster.create_backup()
+    cluster.disks.clear()
+    cluster.restore_backup(backup)
+    with pytest.raises(IntegrityError, match="on no block server"):
+        cluster.core.context.namespace.resolve_dataset([DIRECTORY], USER)
+
+
+@pytest.mark.parametrize("has_present_state", [False, True])
+@pytest.mark.parametrize("do_servers_return", [False, True])
+def test_search_awaits_servers_that_were_lost_and_draining_in_the_backup(cluster, has_present_state, do_servers_return):
+    backup, output = cluster.create_backup(), cluster.save_output("first")
+    names = tuple(sorted(name for name, disk in cluster.disks.items() if disk.pieces))
+    for name in names:
+        backup.apply(replace(backup.servers[name], state=ServerState.LOST, is_draining=True))
+    cluster.call(SetDraining(names, has_present_state), SERVICE)
+    cluster.stopped = set(names)
+    cluster.restore_backup(backup, has_present_state=has_present_state)
+    assert cluster.state.list_unsearched_servers() == names
+    if do_servers_return:
+        cluster.stopped.clear()
+    else:
+        cluster.call(SetDraining(names, True), SERVICE)
+        cluster.advance_time(LOST_TIMEOUT + 5)
+    cluster.run_search()
+    assert not cluster.state.recoveries
+    assert len(cluster.state.files.list_replicas(output.file_id)) == 2 * do_servers_return

@@ -65,3 +65,9 @@ def test_rolled_back_state_overrides_nothing():
     assert list_grantees_and_bans(restore_backup(backup, rolled_back, 5)) == ([], ["ada"])
     begin_recovery(rolled_back, 2, 4)
     assert list_grantees_and_bans(restore_backup(backup, rolled_back, 5)) == ([], ["ada"])
+
+
+def test_ban_in_a_state_that_started_empty_keeps_the_quotas_of_the_backup():
+    backup = commit_changes(start_empty_state(1), 2, UserPolicy("ada", 2.0, output_quota=5, recall_quota=6))
+    present = commit_changes(start_empty_state(3), 4, UserPolicy("ada", recall_quota=0, ban_reason="leak"))
+    assert restore_backup(backup, present, 5).user_policies["ada"] == UserPolicy("ada", 2.0, 5, 0, "leak")

@@ -72,6 +72,8 @@ class Server(Record, frozen=True):
     silent_duration: float = 0.0
     refusing_duration: float = 0.0
     """How long brokers have seen it unreachable, or refusing writes, so that the next broker continues the count."""
+    may_be_resumed: bool = False
+    """Only a backup says `is_draining`, so a recovery awaits the server until an operator drains it again."""
 
     @property
     def failure_domain(self) -> str:

@@ -1,8 +1,8 @@
 """Carries the settings that users and operators changed after a backup into the restored state."""
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from costage.model.records import Removal, SharedPaths
+from costage.model.records import Removal, ServerState, SharedPaths, UserPolicy
 from costage.model.state import ClusterState
 
 _SETTING_TABLES = ("Dataset", "Maintenance", "SharedPaths", "UserPolicy")
@@ -12,15 +12,26 @@ def keep_present_settings(restored: ClusterState, present: ClusterState) -> None
     """No block server records settings, so the recovery search cannot find them."""
     is_same_history = present.sequence > 0 and present.emptied_at == restored.emptied_at
     if is_same_history and present.time < restored.time:
-        return
+        present, is_same_history = ClusterState(), False
     includes_backup = is_same_history and not present.settings_lost_since < restored.time < present.recovered_at
-    for name in restored.servers.keys() & present.servers.keys():
-        if includes_backup or present.servers[name].is_draining:
-            restored.apply(replace(restored.servers[name], is_draining=present.servers[name].is_draining))
+    _merge_servers(restored, present, includes_backup)
     if includes_backup:
         _replace_settings(restored, present)
     else:
         _merge_settings(restored, present, is_same_history)
+
+
+def _merge_servers(restored: ClusterState, present: ClusterState, includes_backup: bool) -> None:
+    """The search skips a lost, draining server. One of the backup may since have returned and received outputs."""
+    for server in list(restored.servers.values()):
+        later = present.servers.get(server.name)
+        if later and (includes_backup or later.is_draining):
+            server = replace(server, is_draining=later.is_draining, may_be_resumed=later.may_be_resumed)
+        else:
+            server = replace(server, may_be_resumed=server.is_draining)
+        if later and server.state is ServerState.LOST and later.state is not ServerState.LOST:
+            server = replace(server, state=ServerState.UNREACHABLE, silent_duration=0.0)
+        restored.apply(server)
 
 
 def _replace_settings(restored: ClusterState, present: ClusterState) -> None:
@@ -46,7 +57,15 @@ def _merge_settings(restored: ClusterState, present: ClusterState, is_same_histo
     ban_reasons = {policy.user: policy.ban_reason for policy in policies if policy.ban_reason}
     for name in set(_SETTING_TABLES) - {"SharedPaths"}:
         for key, record in present.tables[name].items():
-            if not (is_same_history and key in restored.tables[name]):
+            if (earlier := restored.tables[name].get(key)) is None:
                 restored.apply(record)
+            elif not is_same_history:
+                restored.apply(_merge_policies(earlier, record) if isinstance(record, UserPolicy) else record)
     for user, reason in ban_reasons.items():
         restored.apply(replace(restored.user_policies[user], ban_reason=reason))
+
+
+def _merge_policies(earlier: UserPolicy, later: UserPolicy) -> UserPolicy:
+    """`later` started from the defaults, so only its other values were set by an operator."""
+    defaults = asdict(UserPolicy(later.user))
+    return replace(earlier, **{name: value for name, value in asdict(later).items() if value != defaults[name]})

@@ -49,7 +49,7 @@ from costage.model.state import Change
 from costage.model.striping.geometry import Layout
 from costage.model.striping.health import Holding, is_recoverable
 from costage.protocol.block import ConnectionFailedError, PieceKey
-from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer, PieceInfo
+from costage.protocol.block_admin import TOMBSTONE_LIFETIME, CopyFile, CopyReplica, CopyServer, PieceInfo
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.tls import create_client_context
 from costage.store.catalog import Catalog
@@ -210,7 +210,7 @@ class PieceSearch:
         self._absent_outputs.discard_contents(each.content_id for each in self._initial_files.list_replicas(file_id))
 
     async def _resolve_absent_output(self, replaced_names: set[str], pending: PendingOutput) -> None:
-        """An output was removed if the disks of a whole replica are present without it. Otherwise it may be lost."""
+        """An output was removed if its markers may have expired, and the disks of a whole replica lack it."""
         state, file_id = self._state, pending.file_id
         has_blocks = bool(await self._list_stored_replicas(file_id))
         if self._list_pending_servers():
@@ -218,13 +218,17 @@ class PieceSearch:
         if (output := find_output(self._context.namespace, file_id)) and output.content_id in self._pending_ids:
             return
         unsearched_sites = {each.site for name, each in state.servers.items() if name not in self._listed_servers}
-        was_deleted = len(unsearched_sites) < OUTPUT_SITE_COUNT and any(
+        # A disk that returns old keeps its id. A later removal would have left a marker or a tombstone.
+        has_expired_markers = any(
+            each.lost_since < state.time - TOMBSTONE_LIFETIME for each in state.recoveries.values()
+        )
+        has_original_disks = len(unsearched_sites) < OUTPUT_SITE_COUNT and any(
             self._initial_layouts[each.layout_id].is_readable(each.content_id, each.size, replaced_names)
             for each in self._initial_files.list_replicas(file_id)
             if each.state is ReplicaState.SEALED and each.site not in unsearched_sites
         )
         if output and not has_blocks:
-            if was_deleted or self._get_pending_output(output).may_be_removed:
+            if (has_expired_markers and has_original_disks) or self._get_pending_output(output).may_be_removed:
                 self._remove_output(output)
             elif not unsearched_sites:
                 self._runner.apply_changes(
@@ -249,7 +253,10 @@ class PieceSearch:
             server
             for name, server in sorted(self._state.servers.items())
             if name not in self._listed_servers
-            and not (server.state is ServerState.LOST and (server.is_draining or name in self.removed_servers))
+            and not (
+                server.state is ServerState.LOST
+                and ((server.is_draining and not server.may_be_resumed) or name in self.removed_servers)
+            )
         ]
 
     def _record_progress(self) -> None:

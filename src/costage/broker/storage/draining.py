@@ -66,8 +66,8 @@ class DrainMonitor:
             if name not in servers:
                 raise UsageError(f"unknown block server {name!r}")
         for name in request.servers:
-            if servers[name].is_draining != request.is_draining:
-                self._context.apply(replace(servers[name], is_draining=request.is_draining))
+            if servers[name].is_draining != request.is_draining or servers[name].may_be_resumed:
+                self._context.apply(replace(servers[name], is_draining=request.is_draining, may_be_resumed=False))
                 self._changed_at, self._changed_sequence = now, self._context.state.sequence
         return self.continue_drain(now, identity, ContinueDrain(request.servers)) if request.is_draining else []
 
