@@ -39,8 +39,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K28 | Several files always fail with one unknown message, or no other file is delivered after a bad one. They are deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
 | outside 9 | Only one file is requested while a remote recall command calls every file missing, or only one of the requested files is on a pool that is down. The intact file fails until a retry; [a bad file looks the same](tape-limits.md). | `test_lost_namespace_of_a_recall_command_fails_no_lone_file` |
 | K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | `test_search_without_any_later_state_ends_on_full_disks` |
-| K54 | An open output is replaced. It is not repaired, and its lease ends at [the limits](../docs/guarantees.md), or at a restore. | `test_replaced_output_stays_readable_while_its_lease_is_renewed` |
-| T3-3 | A host is drained in a full cache, and no other site has space. The drain waits, with overfull servers. | `test_drain_without_space_overfills_no_server` |
+| K54 | Open, replaced outputs exceed a quarter of a site, their reader reaches no agent for 5 minutes, or both of their sites are lost in turn. Their reads fail. | `test_open_replaced_outputs_may_exceed_a_quarter_of_a_site` |
 | R6-10 | `( flock -n 9 \|\| exit 1; ... ) 9> LOCK` fails on the mount. The lock file stays incomplete, so `flock LOCK` cannot open it. Reproduced. | |
 | R6-12 | Two mounts insert into one SQLite database at once. Some fail with `SQLITE_READONLY`. Reproduced. | |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
@@ -52,7 +51,7 @@ None has a test yet.
 | Id | Trigger and effect |
 | --- | --- |
 | K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. |
-| K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, fills and repairs may hold 7/8 of a server's buffers, and a forwarded connection has no reservation. See also [speed](#speed). |
+| K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, and a forwarded connection has no reservation. See also [speed](#speed). |
 | K39 | Submission accepts `--memory 9TB` at a Slurm site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
 | K42 | A job on thousands of small cold files was told 18 s, and waited 91 s on a loaded machine. |
 | operator 19 | A process of an earlier release is started or reconnected after a new broker leads. It exits. |

@@ -27,6 +27,6 @@ They were compared by reasoning; only the last was built.
 - The broker plans with the space of pending deletions. A long lease would have blocked a recall in a full cache, so agents report
   their leased replicas, and the broker evicts instead.
 - Leased replicas may take a quarter of a site, and never space within `output_fraction`. That bound needs no message from a waiting
-  save. They also end after a day.
+  save. Those over a day old end first.
 
-A leased version is no longer repaired. It keeps its parity and its two sites.
+A leased version is [repaired in place](bug-k54-open-replaced-output.md).

@@ -59,6 +59,6 @@ nothing beyond the noise. The first run after a start was always the worst, beca
 
 ## Still open
 
-- Fills and repairs may hold seven eighths of the buffers. With 64 buffers, rebuilds and full cores, the half-size run still revoked two jobs in
+- Before fills and repairs were limited to half of the buffers: with 64 buffers, rebuilds and full cores, the half-size run still revoked two jobs in
   its first 90 s.
 - A job at a site's whole admitted load loses about 1 s at its start, because runs of 3 MiB deliver 112 MB/s and it needs 139.

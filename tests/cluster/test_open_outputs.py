@@ -81,3 +81,31 @@ def test_lease_outlasts_the_readers_agent_and_ends_with_the_file(testbed):
         wait_until(lambda: not list_pieces(directory, content_id), timeout=60)
 
     testbed.run_function("east", read_after_restart)
+
+
+def test_replaced_open_output_is_repaired_and_survives_a_restore(testbed, tmp_path):
+    directory, faults, path = testbed.directory, testbed.faults, "/outputs/demo/repaired"
+
+    def read_after_losses():
+        content_id = save_file(path, CONTENT)
+        with costage.open(path, timeout=30) as file:
+            save_file(path, b"new")
+            (tmp_path / "replaced").touch()
+            wait_until((tmp_path / "restored").exists, timeout=90)
+            for piece_path in list_pieces(directory, content_id)[:2]:
+                server_name = piece_path.parents[1].name
+                faults.kill_process(server_name)
+                piece_path.unlink()
+                faults.restart_process(server_name)
+                wait_until(piece_path.exists, timeout=60)
+            assert file.read() == CONTENT
+        wait_until(lambda: not list_pieces(directory, content_id), timeout=60)
+
+    testbed.run_command("east", ["costage", "admin", "backup", tmp_path / "backup"], user="admin", check=True)
+    reader = testbed.start_function("east", read_after_losses)
+    wait_until((tmp_path / "replaced").exists, timeout=60)
+    testbed.run_command(
+        "east", ["costage", "admin", "restore", "--force", tmp_path / "backup"], user="admin", check=True
+    )
+    (tmp_path / "restored").touch()
+    reader.wait_for_result()

@@ -12,7 +12,7 @@ import pytest
 from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import tag_block
-from costage.protocol.block import DiskError, PieceKey
+from costage.protocol.block import DiskError, PieceDeletedError, PieceKey
 
 KEY = PieceKey(1, 1)
 
@@ -116,3 +116,13 @@ def test_transient_read_errors_lose_no_block(store, monkeypatch, method_name, fu
         inject_error(patches, function_name, errno.EIO, lambda *_: next(call_indexes) in failed_indexes)
         assert getattr(store, method_name)(KEY) in (expected, expected.block_numbers)
     assert KEY in store.inventory and store.describe_piece(KEY) == expected
+
+
+def test_tombstone_accepts_repairs_only_until_the_data_is_deleted(store):
+    store.delete_pieces([KEY], keeps_data=True)
+    write_piece(store, KEY, 2)
+    assert store.list_tombstones(None, 10) == [KEY]
+    for keeps_data in (False, True):
+        store.delete_pieces([KEY], keeps_data)
+        with pytest.raises(PieceDeletedError):
+            write_piece(store, KEY)

@@ -292,3 +292,15 @@ def test_short_loads_share_a_run_unless_the_first_is_urgent():
         model.runs.add_load(0, scan, range(4 * index, 4 * index + 4), index / 2, 0.5, PieceLoad(lambda _: None))
     model.advance_time(1)
     assert [len(operation.segments) for operation in model.finished] == [4, 16]
+
+
+def test_fills_and_repairs_leave_half_of_the_slots_to_readers():
+    model = Model(slot_count=64)
+    readers = [
+        model.add_reader(model.get_account(0, request_class), rate=8)
+        for request_class in (RequestClass.RESERVED_WRITE, RequestClass.REPAIR) * 5
+    ]
+    for _ in range(100):
+        model.advance_time(0.05)
+        assert model.runs.free_count >= 32
+    assert min(reader.position for reader in readers) > 16

@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from costage.agent.leases import LEASE_LIFETIME, MAX_DEFERRAL_TIME, RENEWAL_TIMEOUT, LeaseKeeper
+from costage.agent.leases import LEASE_LIFETIME, RENEWAL_TIMEOUT, LeaseKeeper
 from costage.broker.storage.space import SpaceLedger
 from costage.model.errors import AccessDeniedError, UnavailableError
 from costage.model.identity import Identity
@@ -28,6 +28,8 @@ class Agent:
         self.now, self.is_peer_reachable, self.deleted_ids, self.state = 0.0, True, set(), ClusterState()
         monkeypatch.setattr("costage.agent.leases.time", SimpleNamespace(monotonic=lambda: self.now))
         monkeypatch.setattr("costage.agent.leases.ServerAdmin", lambda pool, server: mock.AsyncMock())
+        admin = mock.AsyncMock(**{"describe_pieces.side_effect": UnavailableError("connection refused")})
+        monkeypatch.setattr("costage.agent.leased_repairs.ServerAdmin", lambda pool, server: admin)
         for record in (*(Server(name, "east", ":1", 10**8, 1e9, name) for name in LAYOUT.servers), LAYOUT, *REPLICAS):
             self.state.apply(record)
         agents = [SimpleNamespace(address=address) for address in ("east", "west")]
@@ -60,11 +62,28 @@ async def test_lease_ends_with_its_release_or_its_lifetime(monkeypatch):
     assert await agent.list_deleted_ids(2) == [0, 1, 2]
 
 
-async def test_renewals_defer_a_deletion_only_for_a_limited_time(monkeypatch):
-    (agent := Agent(monkeypatch)).now += MAX_DEFERRAL_TIME - 1
+async def test_replaced_output_stays_readable_while_its_lease_is_renewed(monkeypatch):
+    (agent := Agent(monkeypatch)).now += 30 * 86400
     await agent.renew_leases([0])
     assert await agent.list_deleted_ids() == [1, 2]
-    assert await agent.list_deleted_ids(2) == [0, 1, 2]
+
+
+async def test_old_lease_gives_its_space_to_a_new_one(monkeypatch):
+    (agent := Agent(monkeypatch, 0.85)).now += 86401
+    agent.keeper.defer_deletion(REPLICAS[2], lambda: agent.deleted_ids.add(2))
+    await agent.renew_leases([0, 2])
+    assert await agent.list_deleted_ids() == [0, 1]
+
+
+async def test_tombstones_of_a_leased_version_are_renewed_before_they_expire(monkeypatch):
+    agent, admin = Agent(monkeypatch), mock.AsyncMock()
+    monkeypatch.setattr("costage.agent.leases.ServerAdmin", lambda pool, server: admin)
+    for delay, is_expected in ((0, True), (1, False), (86401, True)):
+        admin.reset_mock()
+        agent.now += delay
+        await agent.renew_leases([0])
+        await agent.list_deleted_ids()
+        assert admin.record_tombstones.called == is_expected
 
 
 @pytest.mark.parametrize(("output_fraction", "expected_ids"), [(0.5, [2]), (0.85, [1, 2]), (1.0, [0, 1, 2])])
@@ -116,7 +135,7 @@ async def test_lease_ends_once_the_servers_confirm_that_no_piece_remains(monkeyp
     await (agent := Agent(monkeypatch)).renew_leases([0])
     admin = mock.AsyncMock(**{"describe_pieces.return_value": []})
     admin.describe_pieces.side_effect = None if is_answered else UnavailableError("connection refused")
-    monkeypatch.setattr("costage.agent.leases.ServerAdmin", lambda pool, server: admin)
+    monkeypatch.setattr("costage.agent.leased_repairs.ServerAdmin", lambda pool, server: admin)
     assert await agent.list_deleted_ids(RENEWAL_TIMEOUT + 1) == [1, 2]
     await asyncio.sleep(0)
     assert await agent.list_deleted_ids(1) == [0] * is_answered + [1, 2]

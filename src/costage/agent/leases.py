@@ -11,14 +11,16 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass
 
+from costage.agent.leased_repairs import repair_replica
 from costage.agent.storage.replica_index import get_piece_key
 from costage.agent.wakeups import wait_for_event
 from costage.model.config import ClusterConfig
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.model.records import FileInfo, Replica, ReplicaState, ServerState, UploadState
+from costage.model.records import FileInfo, Replica, ReplicaState, Server, ServerState, UploadState
 from costage.model.state import Change
 from costage.model.striping.bulk import compute_cell_sizes
+from costage.model.striping.geometry import Layout
 from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import CapabilityAuthority, Claims
 from costage.protocol.service_api import ReplicaKey
@@ -37,7 +39,9 @@ RENEWAL_TIMEOUT = 5 * LEASE_RENEWAL_INTERVAL
 """A running reader reaches some agent in this time, even if its own has failed."""
 LEASE_LIFETIME = 300.0
 """Of a renewed lease. It covers a reader that is suspended, cut off, or inside a call that holds the GIL."""
-MAX_DEFERRAL_TIME = 86400.0
+_PRIORITY_DURATION = 86400.0
+"""An older deferral gives its space to newer ones."""
+_TOMBSTONE_RENEWAL_INTERVAL = 86400.0
 MAX_LEASED_FRACTION = 0.25
 """Of a site's disk space. It is also limited to what `output_fraction` leaves, so no save waits for a reader."""
 _POLL_INTERVAL = 1.0
@@ -51,10 +55,12 @@ class _Deferral:
     started_at: float
     leased_at: float = -math.inf
     """When an agent last had a lease."""
-    has_tombstones: bool = False
+    tombstoned_at: float = -math.inf
     is_erased: bool = False
     verified_at: float = -math.inf
     """When the servers were last asked for its pieces."""
+    verified_change_count: int = -1
+    """`LeaseKeeper._change_count` at the start of the latest successful verification."""
 
 
 class LeaseKeeper:
@@ -73,6 +79,8 @@ class LeaseKeeper:
         self._leased_since: dict[str, float] = {}
         """By site, since when some deferred replica has always had a lease."""
         self._verification: asyncio.Task[None] | None = None
+        self._change_count = 0
+        """Of servers and layouts. Each change may have cost a leased replica some blocks."""
         self._deferrals: dict[Replica, _Deferral] = {}
         self._has_new_deferrals = asyncio.Event()
         self._started_at = time.monotonic()
@@ -83,6 +91,7 @@ class LeaseKeeper:
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, Replica) and new.content_id in self._file_ids:
             self._file_ids[new.content_id] = new.file_id
+        self._change_count += isinstance(new, Server | Layout)
 
     def check_lease(self, identity: Identity, lease: OutputLease) -> None:
         self._authority.check_grant(Claims(identity.user, math.inf), lease.content_id, lease.grant)
@@ -164,7 +173,7 @@ class LeaseKeeper:
             await self.poll_leases()
 
     async def poll_leases(self) -> None:
-        """Delete each deferred replica that has no lease, or that exceeds the limit of time or space."""
+        """Delete each deferred replica that has no lease, or that exceeds the limit of space."""
         now, replicas = time.monotonic(), list(self._deferrals)
         self._leases = {holder: lease for holder, lease in self._leases.items() if now < lease[0]}
         self._file_ids = {key: self._file_ids[key] for _, keys in self._leases.values() for key in keys}
@@ -177,36 +186,39 @@ class LeaseKeeper:
         leased_sites = {replica.site for replica in replicas if replica.file_id in leased_ids}
         self._leased_since = {site: self._leased_since.get(site, now) for site in leased_sites}
         free_sizes, unrecorded = self._compute_space_limits(), []
+        replicas.sort(key=lambda replica: now > self._deferrals[replica].started_at + _PRIORITY_DURATION)
         for replica in sorted(replicas, key=lambda replica: replica.file_id not in leased_ids):
             deferral = self._deferrals[replica]
             if is_leased := replica.file_id in leased_ids:
                 deferral.leased_at = now
             may_be_leased = None in replies and now < max(deferral.started_at, deferral.leased_at) + RENEWAL_TIMEOUT
-            fits = now < deferral.started_at + MAX_DEFERRAL_TIME and deferral.disk_size <= free_sizes[replica.site]
+            fits = deferral.disk_size <= free_sizes[replica.site]
             if fits and (is_leased or may_be_leased) and not deferral.is_erased:
                 free_sizes[replica.site] -= deferral.disk_size
-                unrecorded += [] if deferral.has_tombstones else [replica]
-                deferral.has_tombstones = True
+                if now > deferral.tombstoned_at + _TOMBSTONE_RENEWAL_INTERVAL:
+                    deferral.tombstoned_at = now
+                    unrecorded.append(replica)
             else:
                 self._deferrals.pop(replica).delete_pieces()
         await self._record_tombstones(unrecorded)
         if self._verification is None or self._verification.done():
-            self._verification = asyncio.create_task(self._find_erased_replicas(now))
+            self._verification = asyncio.create_task(self._verify_replicas(now))
 
-    async def _find_erased_replicas(self, now: float) -> None:
-        """A restore may record a replica that is deleted by now. Its reader would wait and renew the lease for ever."""
+    async def _verify_replicas(self, now: float) -> None:
+        """Repair them. A restore may also record a replica that is deleted by now, whose reader would wait for ever."""
         for replica, deferral in list(self._deferrals.items()):
-            if now > max(deferral.started_at, deferral.verified_at) + RENEWAL_TIMEOUT:
+            change_count = self._change_count
+            is_current = deferral.verified_change_count == change_count
+            interval = self._config.server_lost_timeout if is_current else RENEWAL_TIMEOUT
+            if replica in self._deferrals and now > max(
+                deferral.started_at + RENEWAL_TIMEOUT, deferral.verified_at + interval
+            ):
                 deferral.verified_at = now
                 with contextlib.suppress(CostageError):
-                    deferral.is_erased = not await self._has_piece(replica)
-
-    async def _has_piece(self, replica: Replica) -> bool:
-        layout = self._state.layouts.get(replica.layout_id)
-        for name in layout.map_pieces(replica.content_id, replica.size) if layout else ():
-            if await ServerAdmin(self._pool, self._state.servers[name]).describe_pieces([get_piece_key(replica)]):
-                return True
-        return False
+                    deferral.is_erased = not await repair_replica(self._state, self._pool, replica)
+                    deferral.verified_change_count = change_count
+                    if not is_current:
+                        deferral.tombstoned_at = -math.inf  # A new disk has none.
 
     async def _call_agent(self, address: str, request: ListLeases) -> list[int] | None:
         with contextlib.suppress(CostageError):

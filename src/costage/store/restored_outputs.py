@@ -27,7 +27,11 @@ def keep_present_outputs(restored: ClusterState, present: ClusterState) -> Missi
         return MissingNames.ANY
     _mark_absent_outputs(restored, present)
     _keep_completed_jobs(restored, present)
+    # The search takes every generation from this one on for lost.
+    next_generation = restored.next_generation
     _keep_replicas_under_maintenance(restored, present)
+    _keep_nameless_outputs(restored, present)
+    restored.next_generation = next_generation
     later_segments = [each for key, each in present.segments.items() if key not in restored.segments]
     if any(segment.kind is SegmentKind.OUTPUTS for segment in later_segments) or any(
         not output.renamed_at and output != restored.outputs.get(path) for path, output in present.outputs.items()
@@ -64,8 +68,6 @@ def _keep_replicas_under_maintenance(restored: ClusterState, present: ClusterSta
         each for key, each in restored.segments.items() if each.file_count and present.segments.get(key) == each
     ]
     bounds = sorted(each.first_file_id + offset for each in segments for offset in (0, each.file_count))
-    # The search takes every generation from this one on for lost.
-    next_generation = restored.next_generation
     for site in sorted({server.site for name, server in present.servers.items() if name in present.maintenances}):
         for replica in present.files.iterate_replicas(site):
             is_archive_file = bisect.bisect_right(bounds, replica.file_id) % 2
@@ -73,7 +75,24 @@ def _keep_replicas_under_maintenance(restored: ClusterState, present: ClusterSta
                 restored.apply(replica)
                 if recalled_at := present.files.get_recall_time(replica.file_id):
                     restored.apply(RecallCompletion(replica.file_id, recalled_at))
-    restored.next_generation = next_generation
+
+
+def _keep_nameless_outputs(restored: ClusterState, present: ClusterState) -> None:
+    """A reader may have a later, replaced output open. Without its tombstones, its pieces would be orphans."""
+    groups = {}
+    for columns in () if present.recoveries else present.files.iterate_columns():
+        is_deleting = columns["is_durable"] & (columns["state"] == ReplicaState.DELETING.value)
+        for replicas in map(present.files.list_replicas, columns["file_id"][is_deleting].tolist()):
+            if all(each.state is ReplicaState.DELETING and each.layout_id in restored.layouts for each in replicas):
+                groups[replicas[0].content_id] = replicas
+    for columns in restored.files.iterate_columns() if groups else ():
+        content_ids = columns["content_id"].astype(np.uint64)
+        for content_id in content_ids[np.isin(content_ids, np.fromiter(groups, np.uint64))].tolist():
+            groups.pop(content_id, None)
+    for replicas in groups.values():
+        for replica in replicas:
+            restored.apply(replace(replica, file_id=restored.next_file_id))
+        restored.next_file_id += 1
 
 
 def _mark_absent_outputs(restored: ClusterState, present: ClusterState) -> None:

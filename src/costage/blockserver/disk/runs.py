@@ -23,6 +23,7 @@ _BLOCK_TIME = RUN_TIME / RUN_BLOCK_COUNT
 _FREE_STEP = 4
 """All scans are examined again whenever this many more slots are free."""
 _RELOAD = PieceLoad(None)
+_COPY_CLASSES = (RequestClass.RESERVED_WRITE, RequestClass.REPAIR)
 
 
 def _list_predecessors(numbers: Iterable[int], number: int) -> list[int]:
@@ -45,6 +46,9 @@ class RunTable:
         self._blocks: dict[tuple[int, int], LoadedBlock] = {}
         self._released_blocks: OrderedDict[LoadedBlock, None] = OrderedDict()
         self._empty_slots = list(reversed(range(slot_count)))
+        self._max_copy_hold_count = max(slot_count // 2, RUN_BLOCK_COUNT)
+        self._copy_holds: set[tuple[PieceScan, int]] = set()
+        """The scans of fills and repairs, with each block number that they hold."""
 
     @property
     def free_count(self) -> int:
@@ -233,7 +237,10 @@ class RunTable:
 
     def _count_usable_slots(self, now: float, scan: PieceScan) -> int:
         is_reserved = scan.account.get_priority(now) == RequestClass.RESERVED_READ
-        return max(self.free_count - (0 if is_reserved else self.slot_count // 8), 0)
+        count = self.free_count - (0 if is_reserved else self.slot_count // 8)
+        if scan.account.base_priority in _COPY_CLASSES:
+            count = min(count, self._max_copy_hold_count - len(self._copy_holds))
+        return max(count, 0)
 
     def _finish_run(self, blocks: list[LoadedBlock], loads: list[PieceLoad], error: Exception | None) -> None:
         waiters: list[Callback] = []
@@ -255,6 +262,8 @@ class RunTable:
             waiter(None)
 
     def _hold_block(self, scan: PieceScan, number: int) -> None:
+        if scan.account.base_priority in _COPY_CLASSES:
+            self._copy_holds.add((scan, number))
         block = scan.held[number] = self._blocks[scan.piece.serial_number, number]
         block.hold_count += 1
         self._released_blocks.pop(block, None)
@@ -262,6 +271,7 @@ class RunTable:
     def _release_blocks(self, scan: PieceScan, numbers: list[int]) -> None:
         for number in numbers:
             self._drop_hold(scan.held.pop(number))
+            self._copy_holds.discard((scan, number))
 
     def _drop_hold(self, block: LoadedBlock) -> None:
         block.hold_count -= 1

@@ -10,6 +10,7 @@ import os
 import re
 import secrets
 import shutil
+import stat
 import tempfile
 import threading
 import time
@@ -38,6 +39,8 @@ _MAX_QUARANTINED_FRACTION = 0.05
 """Of a repaired piece's blocks. It is within `_CAPACITY_SLACK`, and spares a large piece a rewrite for one block."""
 _FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _MEDIUM_ERRNOS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
+_KEEPS_DATA_BIT = stat.S_ISVTX
+"""In the mode of a tombstone whose piece still has readers, and may be repaired. A mode takes no disk space."""
 PROBE_INTERVAL = 10.0
 """The page cache can hide a failed disk. A probe takes about five seeks, which is 0.6% of a hard disk's time."""
 
@@ -225,9 +228,12 @@ class PieceStore:
                     if not keeps_data:
                         (self._pieces_directory / str(key)).unlink(missing_ok=True)
                         self._update_piece(key, None)
-                    (self._deleted_directory / str(key)).touch()
+                    tombstone_path = self._deleted_directory / str(key)
+                    tombstone_path.touch(0o600 | (_KEEPS_DATA_BIT if keeps_data else 0))
+                    if not keeps_data and not self.has_tombstone(key):
+                        tombstone_path.chmod(0o600)
             with self._condition:
-                deleted_keys = set(keys)
+                deleted_keys = set(() if keeps_data else keys)
                 for write in self._open_writes:
                     write.is_deleted |= write.key in deleted_keys
             sync_directory(self._deleted_directory)
@@ -438,7 +444,10 @@ class PieceStore:
         return f"{self._pieces_directory}/{key}"  # `pathlib` would take as long as the system calls.
 
     def has_tombstone(self, key: PieceKey) -> bool:
-        return os.access(f"{self._deleted_directory}/{key}", os.F_OK)
+        """Return whether the piece was deleted with its data, so that it accepts no write."""
+        with contextlib.suppress(OSError):
+            return not os.stat(f"{self._deleted_directory}/{key}").st_mode & _KEEPS_DATA_BIT
+        return False
 
     def _check_tombstone(self, key: PieceKey) -> None:
         if self.has_tombstone(key):

@@ -10,7 +10,7 @@ from costage.broker.context import BrokerContext
 from costage.broker.jobs.reasons import WaitCause
 from costage.model.jobs import JobState
 from costage.model.placement import accepts_replicas
-from costage.model.records import Server, ServerState
+from costage.model.records import ReplicaState, Server, ServerState
 from costage.model.state import Change
 from costage.model.striping.domains import (
     Protection,
@@ -62,13 +62,13 @@ class LayoutManager:
                 self._changed_sites.remove(site)
                 for server in self._list_servers(site):
                     if server.state is ServerState.LOST:
-                        self._move_cells(server)
+                        self._move_cells(now, server)
                     elif _is_leaving(server):
                         self.draining_sites.add(site)
                 self._create_layouts(site)
         for site in sorted(self.draining_sites):
             if context.is_storage_managed(now, site):
-                self._continue_drain(site)
+                self._continue_drain(now, site)
         for layout in list(context.state.layouts.values()):
             if not context.space.count_replicas(layout.layout_id) and not self._is_needed(layout):
                 context.remove_record(Layout, layout.layout_id)
@@ -143,7 +143,7 @@ class LayoutManager:
             self._current_inputs[layout.layout_id] = inputs
         return True
 
-    def _continue_drain(self, site: str) -> None:
+    def _continue_drain(self, now: float, site: str) -> None:
         """Move the cells of one draining server, once the site is whole, so that parity covers the move."""
         report = self._context.agent_reports[site]
         if report.pending_repair_count or report.sequence < self._moved_sequences[site]:
@@ -152,13 +152,13 @@ class LayoutManager:
         movable = leaving
         if self.list_drain_blocking_jobs(site):
             movable = [server for server in leaving if server.state is ServerState.FAILED]
-        if not any(map(self._move_cells, movable)):
+        if not any(self._move_cells(now, server) for server in movable):
             if movable != leaving:
                 return
             self.draining_sites.remove(site)
         self._create_layouts(site)
 
-    def _move_cells(self, source: Server) -> bool:
+    def _move_cells(self, now: float, source: Server) -> bool:
         """Give the cells of `source` to other servers in the rows that parity can rebuild; return whether any moved.
 
         Every other row keeps the server's name, so that its blocks are found if it returns.
@@ -181,8 +181,23 @@ class LayoutManager:
                     new_row if len(other_unavailable.intersection(row)) < layout.parity_count else row
                     for row, new_row in pairs
                 )
-                if rows != layout.rows:
-                    context.apply(replace(layout, rows=rows))
+                moved, is_urgent = replace(layout, rows=rows), source.name in context.servers.retired
+                if rows != layout.rows and (is_urgent or self._has_space_for_move(now, layout, moved)):
+                    context.apply(moved)
                     has_moved, self._moved_sequences[source.site] = True, context.state.sequence + 1
                     self.moved_generations[source.site] = context.state.next_generation
         return has_moved
+
+    def _has_space_for_move(self, now: float, layout: Layout, moved: Layout) -> bool:
+        """Return whether evictions can make room for the cells. Otherwise a drain restripes each file that fits."""
+        context = self._context
+        if (occupancy := context.space.compute_occupancy_after_move(layout, moved)) <= 1:
+            return True
+        total_size = retained_size = 0
+        for columns in context.state.files.iterate_columns(layout.site):
+            recall_times = context.state.files.get_recall_times(columns["file_id"])
+            is_retained = columns["is_durable"] | (recall_times + context.config.recall_window > now)
+            is_retained &= columns["state"] != ReplicaState.DELETING.value
+            total_size += int(columns["size"].sum())
+            retained_size += int(columns["size"][is_retained].sum())
+        return occupancy * retained_size <= total_size

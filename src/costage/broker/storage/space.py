@@ -64,6 +64,11 @@ def _sum_cells(layout: Layout, files: Iterable[Content]) -> Integers:
     return compute_cell_sizes(layout, [file.content_id for file in files], [file.size for file in files])
 
 
+def _sum_by_server(layout: Layout, cell_servers: Integers, cell_sizes: npt.ArrayLike) -> dict[str, int]:
+    sums = np.bincount(cell_servers.ravel(), np.broadcast_to(cell_sizes, cell_servers.shape).ravel())
+    return dict(zip(layout.servers, sums.astype(np.int64).tolist(), strict=True))
+
+
 def compute_footprints(layout: Layout, sizes: Integers) -> Integers:
     """Return each file's disk space, scaled so that a file of whole stripes counts as its size."""
     data_count, parity_count = layout.data_count, layout.parity_count
@@ -157,9 +162,7 @@ class SpaceLedger:
     def sum_by_server(self, layout: Layout, cell_sizes: npt.ArrayLike) -> dict[str, int]:
         if layout.layout_id not in self._cell_servers:
             self._cell_servers[layout.layout_id] = np.searchsorted(layout.servers, layout.rows)
-        cell_servers = self._cell_servers[layout.layout_id]
-        sums = np.bincount(cell_servers.ravel(), np.broadcast_to(cell_sizes, cell_servers.shape).ravel())
-        return dict(zip(layout.servers, sums.astype(np.int64).tolist(), strict=True))
+        return _sum_by_server(layout, self._cell_servers[layout.layout_id], cell_sizes)
 
     def _get_used_sizes(self, site: str, is_deleting: bool) -> Counter[str]:
         if (site, is_deleting) not in self._used_sizes:
@@ -225,6 +228,18 @@ class SpaceLedger:
             name: int(self._state.servers[name].capacity * fraction) - used.get(name, 0) - deleting.get(name, 0)
             for name in layout.servers
         }
+
+    def compute_occupancy_after_move(self, layout: Layout, moved: Layout) -> float:
+        """Return the used fraction of the fullest server that gets more of `layout`'s blocks in `moved`."""
+        cell_sizes = self._totals[layout.layout_id, False].get_sizes(layout)
+        old_sizes, used_sizes = self.sum_by_server(layout, cell_sizes), self._get_used_sizes(layout.site, False)
+        new_sizes = _sum_by_server(moved, np.searchsorted(moved.servers, moved.rows), cell_sizes)
+        fractions = (
+            (used_sizes[name] + added_size) / self._state.servers[name].capacity
+            for name, size in new_sizes.items()
+            if (added_size := size - old_sizes.get(name, 0)) > 0
+        )
+        return max(fractions, default=0.0)
 
     def has_space(
         self, layout: Layout, files: Iterable[Content], *, after_deletions: bool = False, for_output: bool = False

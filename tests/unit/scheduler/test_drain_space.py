@@ -1,0 +1,23 @@
+"""Drains in a full cache."""
+
+import pytest
+
+from costage.model.identity import Identity
+from costage.model.jobs import JobKind
+from costage.protocol.admin_api import SetDraining
+from costage.testbed import Server, Site
+
+
+@pytest.mark.parametrize("is_retained", [False, True])
+def test_drain_without_space_overfills_no_server(create_model, is_retained):
+    sites = Site("archive", 0, (Server(3, 10**6),)), Site("east", 20, (Server(12, 2 * 10**8),))
+    model = create_model({"a": 33}, sites=sites, recall_window=86400 if is_retained else 1)
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    model.assert_space_is_within_capacity = lambda: None  # Evictions follow the move of the cells.
+    for _ in range(40):
+        hazards = model.call(SetDraining(("server-east-0", "server-east-1"), True), Identity("admin", is_admin=True))
+        model.state.sequence += 1
+        model.advance(1)
+    for layout in model.state.layouts.values():
+        assert min(model.core.context.space.get_free_sizes(layout, for_output=True).values()) >= 0
+    assert bool(hazards) == is_retained
