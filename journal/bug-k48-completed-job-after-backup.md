@@ -6,11 +6,10 @@
 
 **Cause.** The restore dropped the job's record.
 
-**Fix.** It keeps the present state's completed jobs that the backup lacks. Other jobs are dropped, since a retry would use file
-ids that the restore gives to other files. An output that the search never finds keeps its name, so that the result fails
+**Fix.** It keeps the present state's completed jobs that the backup lacks, also those in its segments.
+An output that the search never finds keeps its name, so that the result fails
 instead of shrinking.
 
 **Test.** `tests/cluster/test_restore.py`: `test_result_of_a_job_after_the_backup_stays_complete`.
 
-**Cost.** No block server records that a job completed, so the limit remains after the loss of all control state. It also
-remains for a record that has moved into a segment.
+**Cost.** No block server records that a job completed, so the limit remains after the loss of all control state.

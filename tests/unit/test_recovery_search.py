@@ -589,3 +589,19 @@ def test_search_awaits_servers_that_were_lost_and_draining_in_the_backup(cluster
     cluster.run_search()
     assert not cluster.state.recoveries
     assert len(cluster.state.files.list_replicas(output.file_id)) == 2 * do_servers_return
+
+
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_upload_that_is_open_in_the_present_state_gets_no_name(cluster, is_in_backup):
+    backup = cluster.create_backup()
+    cluster.write_upload("interrupted")
+    cluster.restore_backup(cluster.create_backup() if is_in_backup else backup, has_present_state=True)
+    assert not cluster.state.outputs and not cluster.state.recoveries
+
+
+def test_label_outranks_a_present_state_that_lacks_the_commit(cluster):
+    backup, commit = cluster.create_backup(), cluster.write_upload("first")
+    present, output = cluster.create_backup(), cluster.acknowledge_request(commit)
+    cluster.state = present
+    cluster.restore_backup(backup, has_present_state=True)
+    assert cluster.get_content_ids() == {PATH: output.content_id}

@@ -373,6 +373,8 @@ class PendingOutput(Record, frozen=True):
     """The state before the restore had the output, so it keeps its name even if its data is not found."""
     is_absent: bool = False
     """The state before the restore lacked the output, or no server that has answered has a piece of it."""
+    was_uncommitted: bool = False
+    """The state before the restore had it as an upload without a name, so only a label can show its commit."""
 
 
 class Receipt(Record, frozen=True):

@@ -17,7 +17,7 @@ from costage.model.errors import ConflictError, IntegrityError, ProtocolError, U
 from costage.model.jobs import JobState
 from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import Removal, ReplicaRemoval, ReplicaState, Server, ServerState
-from costage.model.segments import Segment
+from costage.model.segments import Segment, SegmentKind
 from costage.model.state import ClusterState
 from costage.model.tasks import unite_task_sets
 from costage.protocol.store_api import WriteSegment
@@ -123,6 +123,19 @@ def keep_present_reruns(restored: ClusterState, present: ClusterState) -> None:
             restored.apply(status)
 
 
+async def load_later_jobs(peers: PeerClient, restored: ClusterState, present: ClusterState) -> None:
+    """Add to `present` the jobs of its segments that `restored` lacks. A lost segment must not prevent the restore."""
+    for segment_id, record in present.segments.items():
+        if record.kind is SegmentKind.JOBS and segment_id not in restored.segments:
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                segment = await asyncio.to_thread(decode_value, await fetch_segment(peers, segment_id), Segment)
+                for job, status in segment.jobs:
+                    known = present.job_statuses.get(job.job_id)
+                    if known is None or known.attempt < status.attempt:
+                        present.apply(job)
+                        present.apply(status)
+
+
 def forget_transfers(state: ClusterState) -> None:
     """Recalls and fills may have finished after the backup, and their cancellation would delete the replicas."""
     for file_id in list(state.recalls):
@@ -188,6 +201,7 @@ async def _replace_state(
         await asyncio.sleep(LEASE_DURATION)
         # Only now can no broker acknowledge a further change.
         present = await _read_latest_state(etcd, peers)
+        await load_later_jobs(peers, logged.state, present)
         keep_present_settings(logged.state, present)
         keep_present_reruns(logged.state, present)
         missing_names = await asyncio.to_thread(keep_present_outputs, logged.state, present)

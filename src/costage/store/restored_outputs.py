@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from costage.model.jobs import JobState
-from costage.model.records import MissingNames, PendingOutput, RecallCompletion, ReplicaState
+from costage.model.records import MissingNames, PendingOutput, RecallCompletion, ReplicaState, UploadState
 from costage.model.segments import SegmentKind
 from costage.model.state import ClusterState, get_layout_shape
 
@@ -23,10 +23,11 @@ def keep_present_outputs(restored: ClusterState, present: ClusterState) -> Missi
     for removed in present.removed_contents.values():
         restored.apply(removed)
     _keep_names(restored, present)
+    _mark_uncommitted_uploads(restored, present)
     if not is_continuation:
         return MissingNames.ANY
     _mark_absent_outputs(restored, present)
-    _keep_completed_jobs(restored, present)
+    _keep_later_jobs(restored, present)
     # The search takes every generation from this one on for lost.
     next_generation = restored.next_generation
     _keep_replicas_under_maintenance(restored, present)
@@ -54,20 +55,47 @@ def _keep_names(restored: ClusterState, present: ClusterState) -> None:
                 restored.apply(replace(pending, label=record.label, was_listed=record.was_listed))
 
 
-def _keep_completed_jobs(restored: ClusterState, present: ClusterState) -> None:
-    """Their outputs are whole results. Any other later job could be retried, with file ids that the restore reuses."""
-    for job_id in [job_id for job_id in present.jobs if job_id >= restored.next_job_id]:
-        if present.job_statuses[job_id].state is JobState.COMPLETED:
-            restored.apply(present.jobs[job_id])
-            restored.apply(present.job_statuses[job_id])
+def _mark_uncommitted_uploads(restored: ClusterState, present: ClusterState) -> None:
+    """Their writers start again, so the search must not list their pieces as further outputs."""
+    content_ids = [key for key, each in present.uploads.items() if each.state in (UploadState.OPEN, UploadState.STAGED)]
+    content_ids += [key for key, pending in present.pending_outputs.items() if pending.was_uncommitted]
+    for content_id in content_ids:
+        if content_id not in restored.pending_outputs:
+            restored.apply(PendingOutput(content_id, -1, was_uncommitted=True))
+
+
+def _list_common_id_bounds(restored: ClusterState, present: ClusterState) -> list[int]:
+    """Return the sorted starts and ends of the ranges of file ids that name the same archive files in both states."""
+    segments = [
+        each for key, each in restored.segments.items() if each.file_count and present.segments.get(key) == each
+    ]
+    return sorted(each.first_file_id + offset for each in segments for offset in (0, each.file_count))
+
+
+def _keep_later_jobs(restored: ClusterState, present: ClusterState) -> None:
+    """A job that can be retried is dropped if the restore may give one of its file ids to another file."""
+    bounds = np.array(_list_common_id_bounds(restored, present), np.int64)
+
+    def is_common_output(file_id: int) -> bool:
+        pairs = zip(restored.files.list_replicas(file_id), present.files.list_replicas(file_id), strict=False)
+        return any(first.content_id == second.content_id for first, second in pairs)
+
+    for job in [job for job in present.jobs.values() if job.job_id >= restored.next_job_id]:
+        status, file_ids = present.job_statuses[job.job_id], np.array(job.file_ids, np.int64)
+        other_ids = file_ids[bounds.searchsorted(file_ids, "right") % 2 == 0].tolist()
+        if status.state is JobState.COMPLETED or all(map(is_common_output, other_ids)):
+            if not status.state.is_final:
+                reason = f"the cluster was restored from a backup while the job was {status.state}"
+                status = replace(
+                    status, state=JobState.FAILED, reason_code="restored", reason=reason, ended_at=present.time
+                )
+            restored.apply(job)
+            restored.apply(status)
 
 
 def _keep_replicas_under_maintenance(restored: ClusterState, present: ClusterState) -> None:
     """Recalls then need not wait until the search has listed those servers' cached files."""
-    segments = [
-        each for key, each in restored.segments.items() if each.file_count and present.segments.get(key) == each
-    ]
-    bounds = sorted(each.first_file_id + offset for each in segments for offset in (0, each.file_count))
+    bounds = _list_common_id_bounds(restored, present)
     for site in sorted({server.site for name, server in present.servers.items() if name in present.maintenances}):
         for replica in present.files.iterate_replicas(site):
             is_archive_file = bisect.bisect_right(bounds, replica.file_id) % 2

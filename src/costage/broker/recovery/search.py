@@ -474,6 +474,12 @@ class PieceSearch:
         state, candidate, file_id = self._state, self._candidates[content_id], self._find_file_id(content_id)
         if file_id is not None and self._context.namespace.get_files([file_id]):
             return True
+        if (
+            (pending := state.pending_outputs.get(content_id))
+            and pending.was_uncommitted
+            and content_id not in self._labels
+        ):
+            return False
         generations = [generation for generation, _ in candidate.holders]
         if upload := state.uploads.get(content_id):
             # Only a replica that the broker created later shows that the output outlived the recorded state.
