@@ -7,7 +7,7 @@ from pathlib import Path
 
 from costage.model.units import parse_size
 from tests.history.checks.history import History
-from tests.history.fault_schedule import VARIANTS, build_schedule
+from tests.history.fault_schedule import ADMIN_OPERATIONS, VARIANTS, build_schedule
 from tests.history.final_faults import FINAL_FAULTS
 from tests.history.interfaces import INTERFACES
 from tests.history.report import print_report
@@ -25,6 +25,7 @@ def main():
     parser.add_argument(
         "--final-faults", nargs="*", choices=FINAL_FAULTS, default=["restore", "EIO"], help="after the recovery"
     )
+    parser.add_argument("--admin-operations", nargs="*", choices=ADMIN_OPERATIONS, default=[], help="during the load")
     parser.add_argument("--disks-per-host", type=int, default=1, help="from 3, stripes have two parity blocks")
     parser.add_argument("--file-size", type=parse_size, default=DEFAULT_FILE_SIZE, help="of the largest archive file")
     parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=list(INTERFACES))
@@ -42,7 +43,7 @@ def main():
     print(f"Recording in {directory / 'history'}", flush=True)
     history = run_on_testbed(
         directory,
-        lambda scenario: build_schedule(scenario, options.fault_interval, options.faults),
+        lambda scenario: build_schedule(scenario, options.fault_interval, options.faults, options.admin_operations),
         ["checkpoints", "segments", "file-pages", "fast-readers"] if options.low_thresholds else [],
         final_fault_names=options.final_faults,
         disks_per_host=options.disks_per_host,

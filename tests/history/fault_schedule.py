@@ -41,12 +41,14 @@ DISK_LOSS_TIME seconds, and its last QUIET_TIME seconds have no fault."""
 SNAPSHOT_AGE = 8.0
 LASTING_FAULT_DURATION = 50.0
 """Exceeds the time for which a read may wait while a copy is reachable."""
+ADMIN_OPERATIONS = ("restore", "drain")
+DRAIN_TIMEOUT = 90.0
 
 
 @dataclass
 class Fault:
     fault: str
-    """A KIND of `costage testbed fault`. `fail-disk` takes an error name instead, and works on any disk."""
+    """A KIND of `costage testbed fault`, or one of ADMIN_OPERATIONS. `fail-disk` takes an error name instead."""
     arguments: list
     targets: list = field(default_factory=list)
     """The affected processes; for a partition, those on the first side."""
@@ -126,11 +128,26 @@ def plan_hidden_rollback(scenario, sites, offset):
     ]
 
 
+def _plan_admin_operations(scenario, sites, names):
+    """Each period has a restore among its disk losses, and a drain at a site that loses no disk."""
+    generator = random.Random(f"{scenario.seed} admin")
+    for index in range(int((scenario.duration + PERIOD - DISK_LOSS_TIME) / PERIOD)):
+        server = generator.choice(scenario.list_processes("blockserver", sites[(index + 1) % len(sites)]))
+        backup_offset, drain_offset = (index * PERIOD + generator.uniform(15, 35) for _ in range(2))
+        if "restore" in names:
+            yield Fault("backup", [], offset=backup_offset)
+            yield Fault("restore", [], offset=backup_offset + generator.uniform(15, 45))
+        if "drain" in names:
+            yield Fault("drain", [server], offset=drain_offset, duration=DRAIN_TIMEOUT)
+
+
 def _can_interfere(first, second):
     """Return whether the undo of one fault could end the other."""
     if first.other_side or second.other_side:
         return first.fault == second.fault
-    return bool({*first.targets} & {*second.targets})
+    # A drain has no targets, because it explains no unavailable copy.
+    first_names, second_names = (each.arguments if each.fault == "drain" else each.targets for each in (first, second))
+    return bool({*first_names} & {*second_names})
 
 
 def _has_conflict(first, second):
@@ -138,12 +155,12 @@ def _has_conflict(first, second):
     return start <= min(each.offset + each.duration for each in (first, second)) + 2 and _can_interfere(first, second)
 
 
-def build_schedule(scenario, mean_interval, kinds=None):
+def build_schedule(scenario, mean_interval, kinds=None, admin_operations=()):
     """Draw the variants without replacement, so that a few minutes cover all of them."""
     generator = random.Random(scenario.seed)
     sites = generator.sample(list(scenario.slots), len(scenario.slots))
     variants = [variant for variant in VARIANTS if kinds is None or variant[0] in kinds]
-    schedule, pending, offset = [], [], 3.0
+    schedule, pending, offset = list(_plan_admin_operations(scenario, sites, admin_operations)), [], 3.0
     if kinds is None or "rollback" in kinds:
         for index in range(1, int((scenario.duration + PERIOD - DISK_LOSS_TIME) / PERIOD), 2):
             ordered_sites = [sites[(index + shift) % len(sites)] for shift in range(3)]

@@ -65,7 +65,7 @@ class JobLoad:
                     cancel_time = None
             with self._recorder.record_operation("status", job=job_id) as result:
                 result["status"] = describe_status(self._client.get_job(job_id).last_status)
-            if result.status and result.status["state"] in FINAL_STATES:
+            if result.error == "JobNotFoundError" or (result.status and result.status["state"] in FINAL_STATES):
                 return
             time.sleep(POLL_INTERVAL)
 
@@ -118,6 +118,12 @@ class JobLoad:
             options["output"] = f"{DIGESTS_PREFIX}*"
         if (job_id := self._submit_job(dataset, options, behavior, module="digest_worker")) is None:
             return
+        # `_follow_job` records that the job is missing.
+        with suppress(costage.JobNotFoundError):
+            self._retry_digest_job(dataset, job_id)
+        self._follow_job(job_id)
+
+    def _retry_digest_job(self, dataset, job_id):
         while True:
             time.sleep(POLL_INTERVAL)
             # A retry is refused while the workers of the previous attempt exit.
@@ -128,7 +134,7 @@ class JobLoad:
                     if status.state == "completed":
                         self._read_standard_output(dataset, job)
                     if status.state not in ("failed", "revoked") or status.attempt >= MAX_RETRY_COUNT:
-                        return self._follow_job(job_id)
+                        return
                     job.retry()
 
     def _download_result(self, dataset, status):

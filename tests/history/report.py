@@ -35,6 +35,7 @@ def summarize_history(history):
     return {
         "seed, duration": f"{history.scenario.seed}, {history.scenario.duration:g} s",
         "faults": format_counts(kind for kind, _ in distinct_faults),
+        "disks erased after a drain": len(history.list_events("drained")),
         "reads": format_counts(read.interface for read in reads),
         "bytes read": f"{sum(int(digest.partition(':')[0]) for read in reads for digest in read.digests):,}",
         "longest read": f"{max((read.end - read.start for read in reads), default=0):.1f} s",

@@ -597,3 +597,15 @@ def test_only_a_retry_may_follow_a_final_state(history, is_retried, attempt, is_
         history.add_event("job_result", 11, 12, job=1, dataset="/data/hot0", state="failed", lines=[])
     history.add_status(20, "completed", attempt=attempt)
     assert ("final_state_changed" in history.find_rules()) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("submitted_at", "completed_at", "is_violation"), [(1, 5, True), (1, 15, False), (12, 15, True), (25, 28, True)]
+)
+def test_restore_fails_only_a_job_that_was_unfinished_in_its_backup(history, submitted_at, completed_at, is_violation):
+    history.add_submission(submitted_at)
+    history.add_fault("backup", 10, 11)
+    history.add_fault("restore", 20, 21)
+    history.add_status(completed_at, "completed")
+    history.add_status(30, "failed", reason_code="restored")
+    assert ("final_state_changed" in history.find_rules()) == is_violation

@@ -15,13 +15,14 @@ from tests.history.checks.durability import LEASE_LIFETIME, check_final_disks
 from tests.history.checks.history import History
 from tests.history.content import get_size
 from tests.history.disk_observer import DiskObserver
-from tests.history.fault_schedule import Fault, get_added_server, run_periods
+from tests.history.fault_schedule import ADMIN_OPERATIONS, Fault, get_added_server, run_periods
 from tests.history.interfaces import COSTAGE_COMMAND, run_costage
 from tests.history.patches import disk_errors
 from tests.history.record import Recorder
 from tests.history.scenario import CORRUPT_PATH, DEFAULT_FILE_SIZE, Scenario, compute_link_rate
 
 REPOSITORY = Path(__file__).parents[2]
+LOAD_BACKUP_NAME = "load-backup.zip"
 RECOVERY_TIMEOUT = 120.0
 """The time that each step after the last fault may take."""
 
@@ -105,11 +106,40 @@ class TestbedRun:
             data_directory = self._scenario.processes[name]["data_directory"]
             disk_errors.set_disk_error(name, data_directory, fault.arguments[0] if is_active else None)
 
+    def _retry_admin(self, *arguments):
+        """Repeat a command that a concurrent fault fails, as its operator would."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT
+        while (result := self._run_admin(*arguments)).returncode:
+            if time.monotonic() > deadline or "Traceback" in result.stderr:
+                raise RuntimeError(result.stderr[-1000:])
+            self._recorder.record_event("admin_retry", command=arguments[0], message=result.stderr[-1000:])
+            time.sleep(1)
+
+    def _drain_server(self, name, timeout):
+        """Erase the disk as soon as the drain calls that safe. No check accepts this as the cause of a loss."""
+        deadline = time.monotonic() + timeout
+        while (remaining := math.floor(deadline - time.monotonic())) > 0:
+            if self._run_admin("drain", name, f"--timeout={min(remaining, 20)}s").returncode == 0:
+                self._recorder.record_event("drained", name=name)
+                self._run_fault_command("erase", name)
+                self._run_fault_command("erase", name, "--undo")
+                break
+        self._retry_admin("resume", name)
+
     def apply_fault(self, fault):
-        self._set_fault(fault, True)
+        match fault.fault:
+            case "backup":
+                self._retry_admin("backup", self._directory / LOAD_BACKUP_NAME)
+            case "restore":
+                self._retry_admin("restore", "--force", self._directory / LOAD_BACKUP_NAME)
+            case "drain":
+                self._drain_server(fault.arguments[0], fault.duration)
+            case _:
+                self._set_fault(fault, True)
 
     def undo_fault(self, fault):
-        self._set_fault(fault, False)
+        if fault.fault not in ("backup", *ADMIN_OPERATIONS):
+            self._set_fault(fault, False)
         if fault.fault == "destroy":
             self._start_client(fault.arguments[0], "load")
         self._restart_exited_processes()

@@ -5,7 +5,7 @@ import math
 
 from tests.history.checks.disks import list_complete_sites
 from tests.history.checks.durability import list_changes
-from tests.history.checks.history import CLOCK_TOLERANCE, Violation
+from tests.history.checks.history import CLOCK_TOLERANCE, LAUNCH_TIME, Violation
 from tests.history.content import is_fully_labelled
 from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
@@ -33,12 +33,21 @@ def _follows_cancellation(history, read):
     return any(event.job == worker.job and event.start < read.end for event in history.list_events("cancel"))
 
 
+def _follows_restore(history, read):
+    """A restore fails the unfinished jobs, which ends their tokens."""
+    worker = history.workers.get(read.process)
+    is_refused = read.error == "AuthenticationError" or (read.interface, read.error) == ("mount", "PermissionError")
+    if not (worker and is_refused and history.list_faults(worker.start - LAUNCH_TIME, read.end, ("restore",))):
+        return False
+    return any(map(history.is_restored_status, history.job_statuses.get(worker.job, ())))
+
+
 def check_read_errors(history):
     changes = list_changes(history)
     for read in history.list_events("read"):
         if read.error is None or (read.error == "ReservationRevokedError" and read.process in history.workers):
             continue
-        if _follows_cancellation(history, read):
+        if _follows_cancellation(history, read) or _follows_restore(history, read):
             continue
         # Commands, the mount and HTTPS have no exception classes.
         error = read.error if read.interface in ("python", "fsspec") or read.error == "FileNotFoundError" else None

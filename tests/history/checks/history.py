@@ -35,7 +35,9 @@ class History:
         self.log_entries = log_entries
         """The services' warnings and errors."""
         self._events_by_kind = group_by(events, "kind")
-        self.faults = [fault for fault in self.list_events("fault") if fault.applied_at or not fault.error]
+        # A backup or a drain explains no error and no delay.
+        faults = [fault for fault in self.list_events("fault") if fault.fault not in ("backup", "drain")]
+        self.faults = [fault for fault in faults if fault.applied_at or not fault.error]
 
     @classmethod
     def load(cls, directory):
@@ -111,6 +113,28 @@ class History:
             for status in ([event.status] if event.status else event.statuses)
         ]
         return dict(group_by(sorted(statuses, key=lambda status: status.end), "id"))
+
+    def is_restored_status(self, status):
+        """Return whether a restore may have set `status`: the job had not ended for good when its backup began."""
+        backups = [each for each in self.list_events("fault") if each.fault == "backup"]
+        for restore in self.list_faults(-math.inf, status.end, ("restore",)):
+            backup = max((each for each in backups if each.end < restore.end), key=lambda each: each.end, default=None)
+            earlier = [each for each in self.job_statuses[status.id] if each.start < restore.end]
+            submissions = [each for each in self.list_events("submit", "reserve") if each.name == status.name]
+            if backup is None or submissions[0].start > restore.end:
+                continue
+            # The present state has a later job, so its end before the restore stands.
+            is_in_backup = submissions[0].start < backup.end
+            time = backup.start if is_in_backup else restore.start
+            attempt = max((each.attempt for each in earlier), default=0)
+            if any(each.end < time and each.attempt == attempt and each.state in FINAL_STATES for each in earlier):
+                continue
+            # The backup may have the final state that preceded a retry.
+            if status.reason_code == "restored" or (
+                is_in_backup and status.attempt < attempt and status.state in ("failed", "revoked")
+            ):
+                return True
+        return False
 
     def find_final_status(self, job_id):
         return next((status for status in self.job_statuses.get(job_id, ()) if status.state in FINAL_STATES), None)

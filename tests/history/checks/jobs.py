@@ -53,6 +53,8 @@ def check_statuses(history):
             continue
         latest = final
         for status in statuses:
+            if history.list_faults(latest.start, status.end, ("restore",)) and history.is_restored_status(status):
+                final = latest = status
             if status.attempt < latest.attempt and status.start > latest.end + CLOCK_TOLERANCE:
                 yield Violation("final_state_changed", f"the job had reached attempt {latest.attempt}", status)
                 break
@@ -85,6 +87,8 @@ def check_start_deadlines(history):
 
 
 def _is_failure_explained(history, submission, status, workers):
+    if status.reason_code == "restored":
+        return history.is_restored_status(status)
     if submission.dataset == CORRUPT_DATASET or (submission.behavior or {}).get("should_crash"):
         return True
     if (submission.behavior or {}).get("should_fail_once") and status.reason.endswith("exit status 7"):

@@ -19,6 +19,8 @@ def _is_error_expected(history, event):
         submitted_at = min(each.start for each in history.list_events("submit") if each.job == event.job)
         faults = history.list_faults(submitted_at, event.end, ("erase", "rollback", "destroy"))
         return any(name.startswith("agent-") for fault in faults for name in fault.targets)
+    if event.error == "OutcomeUnknownError":
+        return bool(history.list_faults(event.start, event.end, ("restore",)))
     if event.error == "AbandonedWriteError":
         return True
     is_partial = event.kind == "read_incomplete" or (event.kind == "job_result" and event.state != "completed")
