@@ -6,7 +6,7 @@
 
 **Cause.** Cells moved without a check of space, on the assumption that evictions would follow.
 
-**Fix.** A drain moves a layout's cells only if outputs and retained files still fit. Otherwise it restripes or copies each
+**Fix.** A drain moves a layout's cells only if outputs and retained files fit there or at other sites. Otherwise it restripes or copies each
 file that fits, and waits for the others.
 
 **Test.** `tests/unit/scheduler/test_drain_space.py`.

@@ -189,15 +189,25 @@ class LayoutManager:
         return has_moved
 
     def _has_space_for_move(self, now: float, layout: Layout, moved: Layout) -> bool:
-        """Return whether evictions can make room for the cells. Otherwise a drain restripes each file that fits."""
+        """Return whether evictions and copies to other sites can make room. Otherwise a drain restripes what fits."""
         context = self._context
         if (occupancy := context.space.compute_occupancy_after_move(layout, moved)) <= 1:
             return True
-        total_size = retained_size = 0
-        for columns in context.state.files.iterate_columns(layout.site):
+        total_size, retained_size = self._sum_replica_sizes(now, layout.site)
+        excess_size = retained_size - total_size / occupancy
+        for site in [each.name for each in context.config.sites if each.name != layout.site]:
+            if excess_size > 0:
+                capacity = sum(map(context.space.estimate_capacity, context.servers.list_active_layouts(site)))
+                excess_size -= max(capacity - self._sum_replica_sizes(now, site)[1], 0)
+        return excess_size <= 0
+
+    def _sum_replica_sizes(self, now: float, site: str) -> tuple[int, int]:
+        """Return the size of all replicas at `site`, and that of its outputs and retained files."""
+        context, total_size, retained_size = self._context, 0, 0
+        for columns in context.state.files.iterate_columns(site):
             recall_times = context.state.files.get_recall_times(columns["file_id"])
             is_retained = columns["is_durable"] | (recall_times + context.config.recall_window > now)
             is_retained &= columns["state"] != ReplicaState.DELETING.value
             total_size += int(columns["size"].sum())
             retained_size += int(columns["size"][is_retained].sum())
-        return occupancy * retained_size <= total_size
+        return total_size, retained_size
