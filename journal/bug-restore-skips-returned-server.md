@@ -1,6 +1,6 @@
 # A restore skipped servers that had returned
 
-**Found by.** A model that read the code.
+**Found by.** A model that read the code. One that tested the operator's tools then lost outputs this way.
 
 **How it showed.** Servers were lost and draining in the backup, and later held a new output. The search ended without them,
 so their pieces had no record.

@@ -12,6 +12,5 @@ their writers repeated, also appeared as incomplete `recovered-` outputs.
 **Test.** `tests/unit/scheduler/test_restored_jobs.py`, and `test_upload_that_is_open_in_the_present_state_gets_no_name` in
 `tests/unit/test_recovery_search.py`.
 
-**Cost.** A job whose inputs the backup lacks is still dropped unless it has completed, since its retry could read other
-files. A job that was unfinished in the backup still fails even if it has completed since: scripts retry it, as the manual
-says.
+**Cost.** A job whose inputs the backup lacks cannot be retried, since it could read other files. A job that was unfinished
+in the backup still fails even if it has completed since: scripts retry it, as the manual says.

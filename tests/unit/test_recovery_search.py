@@ -17,6 +17,7 @@ from costage.model.errors import (
     UnavailableError,
     UploadExpiredError,
 )
+from costage.model.jobs import Job, JobKind, JobSpec, JobState, JobStatus
 from costage.model.placement import derive_request_key
 from costage.model.records import (
     Maintenance,
@@ -29,6 +30,7 @@ from costage.model.records import (
 )
 from costage.model.segments import CatalogSegment
 from costage.model.state import ClusterState
+from costage.model.tasks import encode_task_set
 from costage.protocol.admin_api import SetDraining
 from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import TOMBSTONE_LIFETIME, InventoryPage, PieceInfo
@@ -605,3 +607,37 @@ def test_label_outranks_a_present_state_that_lacks_the_commit(cluster):
     cluster.state = present
     cluster.restore_backup(backup, has_present_state=True)
     assert cluster.get_content_ids() == {PATH: output.content_id}
+
+
+@pytest.mark.parametrize("change", [RenameOutput(PATH, f"{PATH}2", False), RemoveOutput(PATH)])
+def test_search_reopens_the_task_whose_output_has_lost_its_name(cluster, change):
+    output = cluster.save_output("first")
+    backup = cluster.create_backup()
+    backup.apply(replace(output, job_id=1, task_index=0))
+    backup.apply(
+        Job(
+            1, USER.user, JobSpec(kind=JobKind.COMPUTE, dataset=("/data",)), "east", 2, 1.0, 1.0, (7, 8), 2, cluster.now
+        )
+    )
+    backup.apply(JobStatus(1, JobState.FAILED, ended_at=cluster.now, finished_tasks=encode_task_set([0])))
+    cluster.acknowledge_request(change)
+    cluster.restore_backup(backup)
+    assert cluster.state.job_statuses[1].removed_tasks == encode_task_set([0])
+
+
+def test_listing_waits_for_an_output_that_has_moved_to_late_servers(cluster):
+    output = cluster.save_output("first")
+    manifest = next(piece.record for disk in cluster.disks.values() for piece in disk.pieces.values())
+    backup, (layout,) = cluster.create_backup(), cluster.core.context.servers.list_active_layouts("west")
+    key = PieceKey(output.content_id, cluster.core.context.create_replica(output, layout, is_durable=True).generation)
+    for disk in cluster.disks.values():
+        disk.tombstones, disk.pieces = set(disk.pieces), {}
+    for name, numbers in layout.map_pieces(output.content_id, output.size).items():
+        cluster.disks[name].pieces[key] = PieceInfo(key, sorted(numbers), 0, manifest)
+    cluster.stop_servers("west")
+    cluster.restore_backup(backup, has_present_state=True)
+    with pytest.raises(UnavailableError, match="west-0"):
+        cluster.core.context.namespace.list_directory(ListDirectory(DIRECTORY))
+    cluster.stopped = {"east-0"}
+    cluster.run_search()
+    assert [file.path for file in cluster.core.context.namespace.resolve_dataset([DIRECTORY])] == [PATH]

@@ -295,6 +295,10 @@ class JobStatus(Record, frozen=True):
     """The tasks that have had to start again from the beginning, so that their earlier files are no checkpoints."""
     removed_tasks: bytes = b""
     """The tasks that have lost an output to a removal or a rename from outside the job."""
+    last_lost_attempt: int = 0
+    """The latest attempt that a restore has undone. Its workers may still run, so no retry may use its number."""
+    has_lost_inputs: bool = False
+    """A restore may give the job's file ids to other files."""
     archived_output_size: int = 0
     """The part of `output_size` that outputs in segments use."""
     overwriting_tasks: bytes = b""

@@ -19,7 +19,7 @@ from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import Removal, ReplicaRemoval, ReplicaState, Server, ServerState
 from costage.model.segments import Segment, SegmentKind
 from costage.model.state import ClusterState
-from costage.model.tasks import unite_task_sets
+from costage.model.tasks import count_tasks, encode_task_set, reopen_tasks, unite_task_sets
 from costage.protocol.store_api import WriteSegment
 from costage.store import log
 from costage.store.codec import decode_value, encode_value
@@ -119,7 +119,16 @@ def keep_present_reruns(restored: ClusterState, present: ClusterState) -> None:
                 removed_tasks=functools.reduce(unite_task_sets, [*reruns, later.removed_tasks], status.removed_tasks),
                 appending_tasks=unite_task_sets(status.appending_tasks, later.appending_tasks),
                 appended_paths=later.appended_paths or status.appended_paths,
+                last_lost_attempt=max(status.last_lost_attempt, later.last_lost_attempt, later.attempt),
             )
+            # After the restore of an older backup, a retry has moved the completed job's results aside.
+            if reruns and status.state is JobState.COMPLETED and later.state is not JobState.COMPLETED:
+                job, reason = restored.jobs[job_id], "the cluster was restored before a retry of the job had completed"
+                status = replace(
+                    status, state=JobState.FAILED, reason_code="restored", reason=reason, ended_at=present.time
+                )
+                status = replace(status, finished_tasks=encode_task_set(range(count_tasks(job))))
+                status = reopen_tasks(job, status, status.removed_tasks)
             restored.apply(status)
 
 

@@ -73,7 +73,7 @@ def _list_common_id_bounds(restored: ClusterState, present: ClusterState) -> lis
 
 
 def _keep_later_jobs(restored: ClusterState, present: ClusterState) -> None:
-    """A job that can be retried is dropped if the restore may give one of its file ids to another file."""
+    """Without its unfinished jobs, the result of a group of jobs would look whole."""
     bounds = np.array(_list_common_id_bounds(restored, present), np.int64)
 
     def is_common_output(file_id: int) -> bool:
@@ -83,14 +83,13 @@ def _keep_later_jobs(restored: ClusterState, present: ClusterState) -> None:
     for job in [job for job in present.jobs.values() if job.job_id >= restored.next_job_id]:
         status, file_ids = present.job_statuses[job.job_id], np.array(job.file_ids, np.int64)
         other_ids = file_ids[bounds.searchsorted(file_ids, "right") % 2 == 0].tolist()
-        if status.state is JobState.COMPLETED or all(map(is_common_output, other_ids)):
-            if not status.state.is_final:
-                reason = f"the cluster was restored from a backup while the job was {status.state}"
-                status = replace(
-                    status, state=JobState.FAILED, reason_code="restored", reason=reason, ended_at=present.time
-                )
-            restored.apply(job)
-            restored.apply(status)
+        if not status.state.is_final:
+            reason = f"the cluster was restored from a backup while the job was {status.state}"
+            status = replace(
+                status, state=JobState.FAILED, reason_code="restored", reason=reason, ended_at=present.time
+            )
+        restored.apply(job)
+        restored.apply(status if all(map(is_common_output, other_ids)) else replace(status, has_lost_inputs=True))
 
 
 def _keep_replicas_under_maintenance(restored: ClusterState, present: ClusterState) -> None:

@@ -4,8 +4,10 @@ import pytest
 
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
-from costage.protocol.admin_api import SetDraining
+from costage.model.records import UserPolicy
+from costage.protocol.admin_api import SetDraining, SetUserPolicy
 from costage.testbed import Server, Site
+from tests.unit.scheduler.test_draining import drain_servers
 
 
 @pytest.mark.parametrize("is_retained", [False, True])
@@ -21,3 +23,20 @@ def test_drain_without_space_overfills_no_server(create_model, is_retained):
     for layout in model.state.layouts.values():
         assert min(model.core.context.space.get_free_sizes(layout, for_output=True).values()) >= 0
     assert bool(hazards) == is_retained
+
+
+@pytest.mark.parametrize(("output_size", "is_blocked"), [(9 * 10**8, True), (10**8, False)])
+def test_drain_waits_for_a_job_whose_output_size_needs_the_server(create_model, output_size, is_blocked):
+    model = create_model(
+        {"a": 1}, sites=(Site("archive", 0, (Server(3, 10**9),)), Site("east", 20, (Server(3, 10**9),)))
+    )
+    model.call(SetUserPolicy(UserPolicy("demo", output_quota=10**10)))
+    job_id = model.submit("/data/a", runtime=100, output_size=output_size)
+    model.wait_for_state(job_id, "running")
+    for _ in range(20):
+        hazards = model.call(SetDraining(("server-archive-0",), True), Identity("admin", is_admin=True))
+        model.state.sequence += 1
+        model.advance(1)
+    assert hazards == [f"the --output-size of 1 jobs, such as job {job_id}, needs the draining servers"] * is_blocked
+    model.wait_for_state(job_id, "completed")
+    drain_servers(model, ("server-archive-0",))

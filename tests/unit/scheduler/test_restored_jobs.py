@@ -1,23 +1,33 @@
-"""What a restore keeps of the jobs that were submitted after its backup."""
+"""What a restore keeps of the jobs that were submitted or retried after its backup."""
 
+import contextlib
 import copy
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from costage.model.errors import ConflictError
+from costage.model.identity import Identity
 from costage.model.jobs import JobState
 from costage.model.records import Removal
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.model.state import ClusterState
+from costage.model.tasks import encode_task_set, list_unfinished_tasks
+from costage.protocol.job_api import RetryJob
 from costage.store import backup
 from costage.store.codec import encode_value
 from costage.store.restored_outputs import keep_present_outputs
 
 
 @pytest.fixture
-def states(create_model):
-    model, restored, present = create_model({"a": 1}), ClusterState(), ClusterState()
+def model(create_model):
+    return create_model({"a": 1})
+
+
+@pytest.fixture
+def states(model):
+    restored, present = ClusterState(), ClusterState()
     restored.replace_with(model.state)
     model.run_job("/data/a")
     present.replace_with(model.state)
@@ -28,14 +38,38 @@ def states(create_model):
 
 @pytest.mark.parametrize("has_inputs", [False, True])
 @pytest.mark.parametrize(("state", "expected"), [("running", "failed"), ("cancelled", "cancelled")])
-def test_later_job_stays_unless_its_file_ids_may_be_reused(states, state, expected, has_inputs):
+def test_later_job_stays_and_is_retryable_unless_its_file_ids_may_be_reused(model, states, state, expected, has_inputs):
     restored, present = states
     (status,) = present.job_statuses.values()
     present.apply(replace(status, state=JobState(state)))
     if not has_inputs:
         restored.segments.clear()
     keep_present_outputs(restored, present)
-    assert [each.state for each in restored.job_statuses.values()] == [expected] * has_inputs
+    assert [each.state for each in restored.job_statuses.values()] == [expected]
+    model.core.context.apply(restored.job_statuses[1])
+    with contextlib.nullcontext() if has_inputs else pytest.raises(ConflictError, match="submit it again"):
+        model.call(RetryJob("1"), Identity(restored.jobs[1].user))
+
+
+def test_retry_after_a_restore_repeats_no_attempt_number(model, states):
+    restored, present = states
+    status = replace(present.job_statuses[1], state=JobState.FAILED, finished_tasks=b"")
+    for change in (present.jobs[1], status):
+        restored.apply(change)
+    present.apply(replace(status, state=JobState.RUNNING, attempt=1))
+    backup.keep_present_reruns(restored, present)
+    model.core.context.apply(restored.job_statuses[1])
+    assert model.call(RetryJob("1"), Identity(restored.jobs[1].user)).attempt == 2
+
+
+@pytest.mark.parametrize("is_retried", [False, True])
+def test_completed_job_of_a_backup_is_unfinished_if_a_retry_has_moved_its_results(states, is_retried):
+    restored, present = states
+    restored.replace_with(present)
+    fields = {"attempt": 1, "rerun_tasks": {1: encode_task_set([0])}} if is_retried else {}
+    present.apply(replace(present.job_statuses[1], state=JobState.FAILED, finished_tasks=b"", **fields))
+    backup.keep_present_reruns(restored, present)
+    assert list_unfinished_tasks(restored.jobs[1], restored.job_statuses[1]) == [0] * is_retried
 
 
 async def test_later_job_in_a_segment_stays(states, monkeypatch):

@@ -296,8 +296,10 @@ class JobRequests:
                 f"job {job.job_id} ended more than {RETRY_WINDOW / 86400:g} days ago, "
                 "so its environment is deleted: submit it again"
             )
+        if status.has_lost_inputs:
+            raise ConflictError(f"the restored backup lacks input files of job {job.job_id}: submit it again")
         self._check_queue_length(job.user)
-        last_attempt = self._find_last_saving_attempt(job)
+        last_attempt = max(self._find_last_saving_attempt(job), status.last_lost_attempt)
         attribute_replaced_files(self._context, job, status)
         status = reopen_shared_tasks(self._context.namespace, job, reopen_tasks(job, status, status.removed_tasks))
         job, status = update_replaced_inputs(self._context.namespace, job, status)

@@ -22,10 +22,12 @@ from costage.broker.recovery.labels import MARKER_GENERATION_BASE, decode_marker
 from costage.broker.recovery.layouts import HeldBlocks, find_layout, infer_holdings, is_piece_in_layout
 from costage.broker.recovery.names import assign_name, build_output, find_output, list_conflicts, parse_manifest
 from costage.broker.request_guard import RECEIPT_RETENTION
+from costage.broker.storage.shared_files import record_removed_results
 from costage.model.config import ClusterConfig, load_config
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.file_table import FileTable, ReplicaColumns
 from costage.model.id_sets import ContentIndex, Integers
+from costage.model.identity import Identity
 from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
@@ -365,6 +367,12 @@ class PieceSearch:
         self._runner.apply_changes(replace(replica, state=ReplicaState.DELETING) for replica in replicas)
         self._runner.apply_changes([Removal("Output", output.path)])
         self._context.record_output_deletion(output, "it was deleted or replaced after the restored state")
+        self._reopen_tasks(output)
+
+    def _reopen_tasks(self, output: Output) -> None:
+        """`output` has lost its name. Only a restore with a complete present state knows which tasks that affects."""
+        if any(recovery.missing_names is not MissingNames.NONE for recovery in self._state.recoveries.values()):
+            record_removed_results(self._context, self._state.time, Identity(output.owner), [output])
 
     def _get_pending_output(self, file: Output | Replica) -> PendingOutput:
         pending = self._state.pending_outputs.get(file.content_id)
@@ -414,7 +422,10 @@ class PieceSearch:
         if output and not any(
             each.is_readable and (each.site, each.generation) not in empty_copies for each in replicas
         ):
-            self._remove_output(output)
+            if is_decided:
+                self._remove_output(output)
+            elif not (pending := self._get_pending_output(output)).is_absent:
+                self._runner.apply_changes([replace(pending, is_absent=True)])
         if is_decided:
             self._suspect_file_ids.remove(file_id)
 
@@ -424,6 +435,8 @@ class PieceSearch:
             if label.renamed_at >= output.renamed_at and label.path != output.path:
                 # The label stays, because the tombstone or label of the path's holder may be on a late server.
                 self._assign_name(replace(label, file_id=file_id))
+                if label.renamed_at > output.renamed_at:
+                    self._reopen_tasks(output)
             else:
                 del self._labels[content_id]
                 if (pending := self._state.pending_outputs.get(content_id)) and pending.file_id < 0:
@@ -513,6 +526,8 @@ class PieceSearch:
                 self._assign_name(replace(label, file_id=file_id))
             self._recovered_file_ids[content_id] = file_id
             self._runner.apply_changes(self._list_adoptions(file_id, replicas))
+            if (pending := self._state.pending_outputs.get(content_id)) and pending.is_absent:
+                self._runner.apply_changes([replace(pending, is_absent=False)])
         self._pending_ids.remove(content_id)
 
     def _list_adoptions(self, file_id: int, replicas: list[tuple[Replica, Layout]]) -> list[Change]:

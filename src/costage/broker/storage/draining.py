@@ -98,6 +98,8 @@ class DrainMonitor:
             return [f"{report.pending_repair_count} replicas at {site} are being rebuilt"]
         if job_ids := self._layouts.list_drain_blocking_jobs(site):
             return [f"the booked rates of {len(job_ids)} jobs, such as job {job_ids[0]}, need the servers of {site}"]
+        if job_ids := self._layouts.list_space_blocking_jobs():
+            return [f"the --output-size of {len(job_ids)} jobs, such as job {job_ids[0]}, needs the draining servers"]
         if site in self._layouts.draining_sites:
             return [f"the blocks of the draining servers at {site} are moving, one server at a time"]
         return self._move_replicas(now, site)

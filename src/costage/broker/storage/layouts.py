@@ -8,8 +8,10 @@ from costage.broker.admission.calendars import Resource
 from costage.broker.admission.capacity import CapacityForecast
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.reasons import WaitCause
+from costage.broker.storage.quotas import get_free_output_size
+from costage.broker.storage.space import compute_data_capacity
 from costage.model.jobs import JobState
-from costage.model.placement import accepts_replicas
+from costage.model.placement import OUTPUT_SITE_COUNT, accepts_replicas
 from costage.model.records import ReplicaState, Server, ServerState
 from costage.model.state import Change
 from costage.model.striping.domains import (
@@ -84,6 +86,21 @@ class LayoutManager:
         is_overbooked = round(sum(map(rates.__getitem__, running_ids)) - ceiling) > 0
         return sorted(key for key in rates if round(rates[key] - ceiling) > 0 or (is_overbooked and key in running_ids))
 
+    def list_space_blocking_jobs(self) -> list[int]:
+        """Return the ids of the admitted jobs whose reserved output space needs the draining servers."""
+        context, free_sizes = self._context, []
+        jobs = map(context.state.jobs.__getitem__, context.state.job_plans)
+        if not (
+            sizes := {job.job_id: size for job in jobs if (size := context.output_reservations.get_unused_size(job))}
+        ):
+            return []
+        for site in context.config.sites:
+            servers = [server for server in self._list_servers(site.name) if server.capacity and not server.is_draining]
+            allowed_size = int(compute_data_capacity(servers) * context.config.output_fraction)
+            free_sizes.append(max(allowed_size - context.space.output_footprints[site.name], 0))
+        is_short = sorted(free_sizes)[-OUTPUT_SITE_COUNT:][0] < min(sum(sizes.values()), get_free_output_size(context))
+        return sorted(sizes) if is_short else []
+
     def _is_needed(self, layout: Layout) -> bool:
         active_layouts = self._context.servers.list_active_layouts(layout.site)
         return layout.site in self._changed_sites or any(active is layout for active in active_layouts)
@@ -150,7 +167,7 @@ class LayoutManager:
             return
         leaving = list(filter(_is_leaving, self._list_servers(site)))
         movable = leaving
-        if self.list_drain_blocking_jobs(site):
+        if self.list_drain_blocking_jobs(site) or self.list_space_blocking_jobs():
             movable = [server for server in leaving if server.state is ServerState.FAILED]
         if not any(self._move_cells(now, server) for server in movable):
             if movable != leaving:

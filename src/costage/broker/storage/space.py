@@ -83,6 +83,12 @@ def _sum_output_footprints(layout: Layout, sizes: Integers) -> int:
     return int(np.where(footprints > (1 + OUTPUT_RESERVE) * sizes, footprints, sizes).sum())
 
 
+def compute_data_capacity(servers: list[Server]) -> int:
+    hosts = {server.name: server.failure_domain for server in servers}
+    groups = divide_servers({server.name: server.capacity for server in servers}, hosts)
+    return round(sum(choose_shape(group, hosts).data_capacity for group in groups))
+
+
 def _get_hardware(server: Change | None) -> tuple[int, str, bool, bool] | None:
     return (
         (server.capacity, server.failure_domain, server.state is ServerState.LOST, server.is_draining)
@@ -204,9 +210,7 @@ class SpaceLedger:
                 and server.capacity
                 and ((with_lost_servers and not server.is_draining) or server.state is not ServerState.LOST)
             ]
-            hosts = {server.name: server.failure_domain for server in servers}
-            groups = divide_servers({server.name: server.capacity for server in servers}, hosts)
-            self._data_capacities[key] = round(sum(choose_shape(group, hosts).data_capacity for group in groups))
+            self._data_capacities[key] = compute_data_capacity(servers)
         return self._data_capacities[key]
 
     def get_used_size(self, site: str) -> int:
