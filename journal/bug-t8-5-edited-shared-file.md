@@ -9,6 +9,10 @@ would have done the same to a file outside the job's directory that is renamed a
 as having the finished tasks' data, so the rule of [R2-4](bug-r2-4-r2-5-r2-6-repeated-appends.md) fails the attempt with that cause. The broker
 cannot know which lines the user kept, so it neither moves the file nor trusts it.
 
-**Limit.** A status records 16 paths in the job's directory and 16 outside. The replacement of a further file goes unnoticed.
+A status records 16 paths in the job's directory and 16 outside. Once such a list is full, a later attempt may extend no further file that has got its name
+since the submission and has no data of the job.
 
-**Test.** `test_finished_task_does_not_append_again_to_the_users_copy_of_a_shared_file`, which failed in all three cases before the fix.
+**Cost.** In such a job, that also refuses a first append to a log that another writer has changed meanwhile.
+
+**Test.** `test_finished_task_does_not_append_again_to_the_users_copy_of_a_shared_file`, which failed in all three cases before the fix, and
+`test_task_does_not_append_to_the_users_copy_of_an_unrecorded_shared_file`.

@@ -20,6 +20,7 @@ pytestmark = require_programs("fusermount3")
 PATHS = [f"/data/run/{index}" for index in range(2)]
 TIMEOUT = 40
 OPEN_OUTPUT = "import os, costage; file = costage.open(os.environ['COSTAGE_OUTPUT_DIRECTORY'] + '/a', 'wb'); "
+APPEND_ROW = f'{sys.executable} -c \'import costage, sys\nwith costage.open(sys.argv[1], "ab") as f: f.write(b"1")\''
 SEND_HTTP = (
     f"{sys.executable} -c 'import sys; from costage.testbed.interfaces import GatewayConnection; "
     "method, path, text = sys.argv[1:]; GatewayConnection().fetch_reply(method, path, text + chr(10), "
@@ -600,6 +601,29 @@ def test_put_to_a_name_in_use_fails_the_job_unless_its_data_is_saved(testbed, tm
     script = f"echo {{index}} | costage put {source} /outputs/demo/$COSTAGE_JOB_ID/result || true"
     status = testbed.run_function("east", lambda: submit_command(script, tmp_path).wait(TIMEOUT))
     assert status.reason_code == expected_code, status.reason
+
+
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        (f"{APPEND_ROW} $directory/rows", ("failed", b"1")),
+        ("touch rows; printf 1 2> errors >> rows", ("failed", b"1")),
+        ("touch rows; printf $(( $(wc -c < rows) + 1 )) >> rows", ("completed", b"12")),
+        ("row=1; test ! -e marker || row=2; printf $row >> rows; touch marker", ("completed", b"12")),
+    ],
+    ids=["library", "mount", "checkpoint", "marker"],
+)
+def test_rerun_task_appends_to_its_own_file_only_if_it_uses_a_checkpoint(testbed, tmp_path, script, expected):
+    def run_job():
+        prefix = ": {files}; directory=/outputs/demo/own-$COSTAGE_JOB_ID; mkdir -p $COSTAGE_MOUNT$directory"
+        command = f"{prefix}; cd $COSTAGE_MOUNT$directory; {script}; test -e $shared/repaired"
+        job = submit_command(command, tmp_path, workers=1)
+        assert job.wait(TIMEOUT).reason_code == "worker_failed"
+        (tmp_path / "repaired").touch()
+        status = job.retry().wait(TIMEOUT)
+        assert (status.state, costage.open(f"/outputs/demo/own-{job.id}/rows").read()) == expected, status.reason
+
+    testbed.run_function("east", run_job)
 
 
 def test_precondition_without_an_etag_permits_no_overwrite_of_another_tasks_output(testbed, tmp_path):

@@ -21,8 +21,9 @@ def dataset(testbed):
 
 
 @mark_known_bug("R2-4")
-def test_retry_does_not_repeat_an_append_to_a_file_of_one_task(testbed, tmp_path):
-    script = f"{build_append_command(tmp_path)} /outputs/demo/own; test -e repaired"
+def test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads(testbed, tmp_path):
+    script = f"costage cat /outputs/demo/own || true; {build_append_command(tmp_path)} /outputs/demo/own"
+    script += "; test -e repaired"
     job_id = run_script(testbed, script, tmp_path).id
     (tmp_path / "repaired").touch()
     run_costage(testbed, "retry", job_id)

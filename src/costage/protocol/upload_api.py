@@ -39,6 +39,8 @@ class UploadSpec(msgspec.Struct, frozen=True):
     """The upload counts as an overwrite between tasks, although it has `expected_content_id`."""
     run_index: int = 0
     """The run of a `{file}` command, within its task."""
+    ignores_checkpoints: bool = False
+    """The task has used no output of its earlier runs, so it has started from the beginning."""
 
     @property
     def is_update(self) -> bool:

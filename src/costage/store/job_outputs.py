@@ -14,7 +14,7 @@ from costage.model.paths import (
     parse_job_output_path,
 )
 from costage.model.patterns import may_select_path
-from costage.model.records import Output
+from costage.model.records import Output, TaskRuns
 from costage.model.segments import JOB_HISTORY_RETENTION, CatalogSegment
 from costage.model.state import Change, ClusterState
 from costage.model.tasks import count_tasks, list_unfinished_tasks
@@ -24,6 +24,16 @@ _CACHED_JOB_COUNT = 1024
 _SAMPLED_OUTPUT_COUNT = 100
 """Bounds the scan of a directory that a user has named with a number."""
 _ALL_TASK_INDEXES = range(10**9)
+
+
+def find_checkpoint_task(state: ClusterState, output: Output) -> tuple[int, int] | None:
+    """Return the job id and the task index of `output` if it has data from before the present attempt of its job."""
+    status = state.job_statuses.get(output.job_id or 0)
+    if status is None or status.state.is_final or output.task_index is None:
+        return None
+    runs: list[Output | TaskRuns] = [output, *(run for run in output.task_runs if run.job_id == status.job_id)]
+    is_earlier = any(run.attempt < status.attempt or run.saved_at < state.recovered_at for run in runs)
+    return (status.job_id, output.task_index) if is_earlier else None
 
 
 class JobOutputs:

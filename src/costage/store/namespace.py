@@ -39,7 +39,7 @@ from costage.protocol.user_api import (
 )
 from costage.store.catalog import Catalog, FinishedJob
 from costage.store.file_columns import FileColumns, build_columns
-from costage.store.job_outputs import JobOutputs
+from costage.store.job_outputs import JobOutputs, find_checkpoint_task
 from costage.store.pending_names import PendingNames
 
 MAX_DATASET_FILE_COUNT = 100_000
@@ -327,6 +327,7 @@ class Namespace:
             owner=child.owner,
             saved_at=child.saved_at,
             open_writers=child.open_writers,
+            checkpoint_task=find_checkpoint_task(self._state, child),
             partial_result=self._job_outputs.find_partial_result(child.path),
             content_id=child.content_id,
         )

@@ -308,6 +308,19 @@ def test_append_is_not_repeated_past_the_recorded_paths(model):
         append_as_tasks(attempt.retry_tasks(1), names[-1], 0)
 
 
+@pytest.mark.parametrize("directory", ["1", "results"])
+def test_task_does_not_append_to_the_users_copy_of_an_unrecorded_shared_file(model, directory):
+    attempt, names = Attempt(model), [f"{directory}/sums-{index}" for index in range(MAX_APPENDED_PATH_COUNT + 1)]
+    for name in names:
+        append_as_tasks(attempt, name, 0, 1)
+    call_as_user(attempt).save_file(names[-1], overwrite=True)
+    attempt = attempt.retry_tasks(1)
+    with pytest.raises(TaskOverwriteError, match="may be a copy"):
+        append_as_tasks(attempt, names[-1], 0)
+    call_as_user(attempt).call(RenameOutput(f"{ROOT}/{names[-1]}", f"{ROOT}/copy", False))
+    append_as_tasks(attempt.retry_tasks(0, 1), names[-1], 0, 1)
+
+
 @pytest.mark.parametrize("is_attempt_reused", [False, True])
 def test_append_from_after_the_backup_is_not_repeated_after_a_restore(model, is_attempt_reused):
     attempt = Attempt(model)

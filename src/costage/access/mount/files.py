@@ -29,6 +29,7 @@ from costage.model.errors import CostageError, PathNotFoundError
 from costage.model.paths import is_output_path
 from costage.model.processes import get_program_name
 from costage.model.records import Output
+from costage.protocol.checkpoints import ignore_reads
 from costage.protocol.incidents import record_incident
 from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
 from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
@@ -252,7 +253,7 @@ class OpenFiles:
             spool.load_latest_content(is_append=bool(flags & os.O_APPEND))
         elif (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:
             try:
-                with self._open_source(node) as source:
+                with ignore_reads(), self._open_source(node) as source:
                     spool.load_content(source)
             except OSError as error:
                 if error.errno != errno.ESTALE or not flags & os.O_TRUNC:

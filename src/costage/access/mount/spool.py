@@ -163,7 +163,8 @@ class OutputSpool:
         return os.fstat(self._file.fileno()).st_size
 
     def read_data(self, offset: int, length: int) -> bytes:
-        self._was_read = self._uploader.was_read = True
+        self._was_read = True
+        self._uploader.record_read()
         return os.pread(self._file.fileno(), length, offset)
 
     def write_data(self, offset: int, data: memoryview, flags: int) -> None:

@@ -22,6 +22,7 @@ from costage.model.tasks import (
     subtract_task_set,
     unite_task_sets,
 )
+from costage.protocol.upload_api import UploadSpec
 from costage.store.environments import RETRY_WINDOW, may_run_again
 from costage.store.namespace import MAX_DATASET_FILE_COUNT, Namespace
 
@@ -100,18 +101,38 @@ def _record_appends(context: BrokerContext, job_id: int, path: str, tasks: bytes
         context.apply(updated)
 
 
-def require_counted_base(context: BrokerContext, identity: Identity, task_index: int | None, base: Output) -> None:
-    """Raise if a task would extend a shared version that has data of a superseded run. A retry then undoes the file."""
+def _may_replace_unrecorded_file(job: Job, status: JobStatus, output: Output) -> bool:
+    """Return whether `output` may have got the path of a shared file that the job's status had no space for."""
+    is_in_job_directory = parse_job_output_path(output.path)[0] == job.job_id
+    paths = status.coupled_paths if is_in_job_directory else status.appended_paths or ()
+    return len(paths) == MAX_APPENDED_PATH_COUNT and output.path not in paths and output.named_at >= job.submitted_at
+
+
+def require_counted_base(context: BrokerContext, identity: Identity, spec: UploadSpec, base: Output) -> None:
+    """Raise if a task would add to the data of a superseded run that it does not continue."""
     state, job_id = context.state, identity.job_id
     if job_id is None or not base.size or not state.job_statuses[job_id].attempt:
         return
     base_runs = _list_runs(state, base)
-    runs = (*base_runs, _build_run(state, identity, task_index, math.inf))
+    runs = (*base_runs, _build_run(state, identity, spec.task_index, math.inf))
+    job, status = state.jobs[job_id], state.job_statuses[job_id]
+    if not _collect_tasks(base_runs, job_id) and _may_replace_unrecorded_file(job, status, base):
+        raise TaskOverwriteError(
+            f"{base.path} may be a copy of a file that the tasks shared in an earlier attempt, whose data would "
+            "count twice: rename the file, and retry the job"
+        )
     tasks = _find_superseded_tasks(state, base_runs, job_id)
-    has_finished_run = subtract_task_set(tasks, state.job_statuses[job_id].reopened_tasks) != tasks
+    has_finished_run = subtract_task_set(tasks, status.reopened_tasks) != tasks
     if has_finished_run or (tasks and _is_shared(runs, job_id)):
         _record_appends(context, job_id, base.path, _collect_tasks(runs, job_id))
         raise TaskOverwriteError(f"{_describe_superseded_data(base.path, tasks)}: rename the file, and retry the job")
+    has_continued = any(run.job_id == job_id and _find_counted_tasks(state, run, job, status) for run in base_runs)
+    if tasks and spec.ignores_checkpoints and spec.size > base.size and not has_continued:
+        # No retry may move this file aside: the task may continue from a checkpoint that is no output.
+        raise TaskOverwriteError(
+            f"{_describe_superseded_data(base.path, tasks)}, since the task has read no checkpoint: rename the file, "
+            "or let the task read it before it appends, and retry the job"
+        )
 
 
 def derive_task_runs(context: BrokerContext, output: Output, base: Output) -> tuple[TaskRuns, ...]:

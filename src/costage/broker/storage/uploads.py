@@ -152,7 +152,7 @@ class UploadManager:
         self._names.check_version(path, spec.expected_content_id)
         replaced = self._names.check_name(identity, path, spec.overwrite)
         if replaced and spec.is_update:
-            require_counted_base(self._context, identity, spec.task_index, replaced)
+            require_counted_base(self._context, identity, spec, replaced)
         elif replaced and not spec.is_staged:  # A publication moves the replaced version aside.
             self._names.check_run_overwrite(identity, spec.task_index, spec.run_index, replaced)
         return replaced

@@ -51,11 +51,11 @@ class OutputFile(io.BufferedIOBase):
         return True
 
     def read(self, size: int | None = -1) -> bytes:
-        self._uploader.was_read = True
+        self._uploader.record_read()
         return self._spool.read(size)
 
     def read1(self, size: int = -1) -> bytes:
-        self._uploader.was_read = True
+        self._uploader.record_read()
         return self._spool.read1(size)
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:

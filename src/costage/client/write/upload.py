@@ -34,6 +34,7 @@ from costage.model.records import OpenWriters, Output, ReplicaLocation, ServerSt
 from costage.model.striping.geometry import count_blocks, get_block_extent
 from costage.model.striping.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
+from costage.protocol.checkpoints import has_ignored_checkpoints, record_access
 from costage.protocol.conditions import Condition
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.protocol.unfinished_outputs import remove_own_marker, unmark_output
@@ -153,6 +154,7 @@ class Uploader:
 
         With `may_only_read`, the caller handles a refusal: Fortran opens each input with O_RDWR first.
         """
+        record_access(self.path, self._task_index, "change")
         request = CheckOutputName(self.path, self._overwrite, allows_stale_success=True)
         recorder = contextlib.nullcontext() if may_only_read else self._record_refusal()
         with contextlib.suppress(UnavailableError), recorder:
@@ -178,6 +180,7 @@ class Uploader:
                 spec,
                 task_index=self._task_index,
                 run_index=self._run_index,
+                ignores_checkpoints=self.expected_content_id is not None and has_ignored_checkpoints(self._task_index),
                 is_staged=self._is_staged,
                 expected_content_id=self.expected_content_id,
                 discards_unread_bytes=self.discards_unread_bytes,
@@ -226,6 +229,7 @@ class Uploader:
 
     def _record_commit(self, output: Output) -> None:
         self._committed_output = output
+        record_access(self.path, self._task_index, "change")
         if output.is_complete:
             if self.expected_content_id is None or self.discards_unread_bytes:
                 unmark_output(output.path, self.marker_index)
