@@ -13,7 +13,7 @@ has the open cases.
 | L5 | A reverted etcd member votes. | [Fixed for one site at a time](bug-k2-reverted-etcd-member.md). |
 | L6 | The mount caches an output directory's own name for 1 s. | Open. Its listing and its files' names are not cached. |
 | L7 | `status` lags without a broker, and far down a long queue. | No fix without a quorum; earlier. Fresher estimates are speed work. |
-| L8 | A job without outputs has no directory. | Fixed as K14. Files outside the job's directory, and jobs older than 400 days, are still not checked. |
+| L8 | A job without outputs has no directory. | Fixed as K14. Files outside the job's directory [are checked too](bug-l8-partial-results-outside-job-directory.md); jobs older than 400 days are not. |
 | L9 | Requests that reach no gateway go unnoticed. | [Partly fixed](bug-k8-requests-that-reach-no-gateway.md). |
 | L10 | Tasks share linked directories, and repeat side effects. | [Overwrites](bug-k9-local-writes.md) and [shared outputs](bug-r2-4-r2-5-r2-6-repeated-appends.md) are fixed. costage cannot undo a lost task's effect on other systems, such as an append to a local file. |
 | L11 | A program that catches an error and closes its file completes it. | No fix: its system calls equal those of a successful program. |

@@ -2,6 +2,7 @@
 
 import contextlib
 import glob
+import os
 import subprocess
 import sys
 import urllib.error
@@ -633,5 +634,25 @@ def test_precondition_without_an_etag_permits_no_overwrite_of_another_tasks_outp
         status = submit_command(script, tmp_path, workers=1, files_per_task=1).wait(TIMEOUT)
         assert (status.state, status.reason_code) == ("failed", "output_failed")
         assert costage.open(f"/outputs/demo/{status.id}/result").read() == b"0\n"
+
+    testbed.run_function("east", run_job)
+
+
+@pytest.mark.parametrize("prefix", ["skim-", "skims/"])
+def test_outputs_of_an_unfinished_job_outside_its_directory_are_no_selection(testbed, tmp_path, mount, prefix):
+    path = f"/outputs/demo/{prefix}"
+
+    def count_selections():
+        scripts = [f"costage cat '{path}*'", f"costage submit --dry-run '{path}*' -- true", f"cat {mount}{path}*"]
+        return sum(not subprocess.run(script, shell=True, capture_output=True).returncode for script in scripts)
+
+    def run_job():
+        script = f"test {{index}} = 0 -o -e repaired; echo | costage put - {path}{{index}}"
+        job = submit_command(script, tmp_path, workers=1, files_per_task=1)
+        assert job.wait(TIMEOUT).completed_task_count == 1
+        assert count_selections() == 0 and costage.open(f"{path}0").read() == b"\n"
+        assert costage.Client().list_complete_directory("/outputs/demo") and os.listdir(mount / "outputs/demo")
+        (tmp_path / "repaired").touch()
+        assert (job.retry().wait(TIMEOUT).state, count_selections()) == ("completed", 3)
 
     testbed.run_function("east", run_job)

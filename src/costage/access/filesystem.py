@@ -237,7 +237,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             search.entries.update((entry.path, entry) for entry in entries)
         else:
             entries = list(self._client.list_directory(path))
-            self._client.check_selection(path, entries)
+            self._client.check_listing(path, entries)
         return [_convert_entry(entry) if detail else entry.path for entry in entries]
 
     # The inherited `exists` and `isfile` report a file as missing after any error, such as an expired token.
@@ -344,15 +344,17 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         prefix, pattern = _escape_existing_prefix(self, self._strip_protocol(path))
         search = _GlobSearch(pattern, {} if listed_entries is None else listed_entries)
         matches = super().glob(search.pattern + "/" * path.endswith("/"), maxdepth, search=search, **options)
+        results = [(each, each.partial_result) for each in search.entries.values() if each.partial_result]
+        outside_entries = {each.path: each for each, result in results if result.is_outside_job_directory}
+        self._client.check_selection(prefix, filter(None, map(outside_entries.get, matches)))
+        results = [(each, result) for each, result in results if not result.is_outside_job_directory]
         # fsspec also searches directories that cannot match.
-        job_entries = [each for each in search.entries.values() if each.partial_result and each.partial_result.job_id]
+        job_entries = [each for each, result in results if result.job_id]
         self._client.check_selection(
             prefix, (each for each in job_entries if search.may_match_below(posixpath.dirname(each.path)))
         )
         # Earlier attempts are missing from no result, so they refuse only a glob that matches them.
-        partial_entries = {
-            each.partial_result.directory: each for each in search.entries.values() if each.partial_result
-        }
+        partial_entries = {result.directory: each for each, result in results}
         for match in matches if partial_entries else ():
             self._client.check_selection(prefix, filter(None, map(partial_entries.get, map(str, Path(match).parents))))
         self._client.check_job_glob(pattern, matches)

@@ -247,6 +247,8 @@ class Output(Record, frozen=True):
     """Whose data this version has. Empty if that is only the run that saved it."""
     first_run_index: int = 0
     """Of the runs of a `{file}` command in task `task_index`, the first one whose data this version has."""
+    is_job_result: bool = False
+    """A worker of the compute job `job_id` has given the output its path."""
 
     @property
     def named_at(self) -> float:

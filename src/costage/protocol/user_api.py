@@ -35,6 +35,8 @@ class PartialResult(msgspec.Struct, frozen=True):
     reason: str
     job_id: int = 0
     """The job that is still writing `directory`. It may select its own files."""
+    is_outside_job_directory: bool = False
+    """`directory` may have unrelated files, so a glob is wrong only if it matches the entry."""
 
     def check_selection(self, root: str, caller_job_id: int | None) -> None:
         """Raise if the entry was found by a search of `root`."""

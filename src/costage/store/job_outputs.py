@@ -98,6 +98,15 @@ class JobOutputs:
         is_merge = any(may_select_path(prefix, path) for prefix in prefixes)
         return not is_merge and bool(job.file_ids or not job.after_ids or status.state.is_final)
 
+    def find_output_partial_result(self, output: Output) -> PartialResult | None:
+        if (result := self.find_partial_result(output.path)) or not (output.is_job_result and output.job_id):
+            return result
+        unfinished_indexes, _, reason = self._get_progress(output.owner, output.job_id)
+        if not unfinished_indexes:
+            return None
+        reason += f"; it has saved {output.path}"
+        return PartialResult(posixpath.dirname(output.path), reason, output.job_id, is_outside_job_directory=True)
+
     def find_partial_result(self, path: str) -> PartialResult | None:
         user, _, name = path.removeprefix(f"{OUTPUT_ROOT}/").partition("/")
         if user and name.startswith(f"{EARLIER_ATTEMPTS_NAME}/"):

@@ -328,7 +328,7 @@ class Namespace:
             saved_at=child.saved_at,
             open_writers=child.open_writers,
             checkpoint_task=find_checkpoint_task(self._state, child),
-            partial_result=self._job_outputs.find_partial_result(child.path),
+            partial_result=self._job_outputs.find_output_partial_result(child),
             content_id=child.content_id,
         )
 
@@ -427,7 +427,7 @@ class Namespace:
         return [_convert_to_info(files[path]) for path in sorted(files)]
 
     def _require_finished_job(self, output: Output, pattern: str, identity: Identity | None) -> None:
-        if partial_result := self._job_outputs.find_partial_result(output.path):
+        if partial_result := self._job_outputs.find_output_partial_result(output):
             root = pattern if is_within(output.path, pattern) else posixpath.dirname(_WILDCARD.split(pattern)[0])
             partial_result.check_selection(root, identity.job_id if identity else None)
 

@@ -512,3 +512,12 @@ def test_no_job_keeps_running_on_an_input_that_moves_aside(model, task_index, re
     model.core.handle_tick(model.now)
     status = model.state.job_statuses[reader_id]
     assert (status.state, status.reason_code) == expected
+
+
+def test_rename_by_the_user_makes_an_output_of_an_unfinished_job_selectable(model):
+    attempt, namespace = Attempt(model), model.core.context.namespace
+    attempt.call(RenameOutput(attempt.save_file("skims/part").path, f"{ROOT}/skims/a", False))
+    with pytest.raises(ConflictError, match="job 1 is running"):
+        namespace.resolve_dataset([f"{ROOT}/skims"])
+    call_as_user(attempt).call(RenameOutput(f"{ROOT}/skims/a", f"{ROOT}/skims/b", False))
+    assert len(namespace.resolve_dataset([f"{ROOT}/skims"])) == 1

@@ -146,7 +146,7 @@ class Tree:
             entries += [replace(entry, path=path + entry.path.removeprefix(true_path)) for entry in saved_entries]
         if not (allow_incomplete or refusal):
             # The mount cannot tell where a search began, and one of the user's directory must not enter this one.
-            self._client.check_selection(path.removesuffix(f"/{EARLIER_ATTEMPTS_NAME}"), entries)
+            self._client.check_listing(path.removesuffix(f"/{EARLIER_ATTEMPTS_NAME}"), entries)
         self._recall_predictor.record_listing(path, entries)
         children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
         return [self._input_entries.get(entry.path, entry) for entry in children.values()]
@@ -170,7 +170,16 @@ class Tree:
             return entries + [Entry(each, is_directory=True) for each in sorted(paths)], None
         if not entries and (job_refusal := jobs.find_empty_directory_refusal(path)):
             return self.aliases.add_aliases(jobs.list_sampled_entries(path), job_refusal), job_refusal
-        return entries + jobs.list_extra_entries(path, entries), None
+        return entries + jobs.list_extra_entries(path, entries) + self._add_file_aliases(path, entries), None
+
+    def _add_file_aliases(self, path: str, entries: list[Entry]) -> list[Entry]:
+        """Return an alias for each file of an unfinished job, in a directory whose listing is never refused."""
+        aliases, used_paths = [], {entry.path for entry in entries if ".unfinished" in entry.path}
+        for entry in () if self._client.session.allow_incomplete else entries:
+            result = entry.partial_result
+            if result and result.is_outside_job_directory and result.job_id != self._client.session.job_id:
+                aliases += self.aliases.add_aliases([entry], result.build_error(path), used_paths)
+        return aliases
 
     def recall_next_files(self, opened_path: str) -> None:
         if paths := self._recall_predictor.record_open(opened_path):

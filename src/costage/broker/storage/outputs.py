@@ -133,7 +133,7 @@ class OutputNames:
             check_output_name(context.namespace, context.state, Identity(user), normalize_path(path), False)
         except (OSError, UsageError):
             path = f"{user_directory}/earlier-attempt-{output.content_id:016x}-{posixpath.basename(path)[:200]}"
-        self._move_output(now, output, path)
+        self._move_output(now, replace(output, is_job_result=False), path)
 
     def _move_output(self, now: float, output: Output, new_path: str) -> None:
         self._context.apply(replace(output, path=new_path, renamed_at=now))
@@ -282,7 +282,8 @@ class OutputNames:
             record_removed_results(self._context, now, identity, [output])
         if replaced:
             self.retire_output(now, identity, replaced)
-        self._move_output(now, output, new_path)
+        is_job_result = output.is_job_result and identity.job_id == output.job_id
+        self._move_output(now, replace(output, is_job_result=is_job_result), new_path)
         self._record_discards(now, identity, [output.path])
 
     def _list_grantees(self, path: str) -> set[str]:

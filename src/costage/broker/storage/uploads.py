@@ -28,6 +28,7 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.identity import Identity
+from costage.model.jobs import JobKind
 from costage.model.paths import normalize_path
 from costage.model.placement import OUTPUT_SITE_COUNT, derive_request_key
 from costage.model.records import (
@@ -296,6 +297,7 @@ class UploadManager:
                 replaced and self._names.has_other_tasks_data(identity, request.spec.task_index, replaced)
             ),
             task_runs=derive_task_runs(context, output, base) if base else (),
+            is_job_result=job is not None and job.spec.kind is JobKind.COMPUTE,
             first_run_index=find_first_run(identity, request.spec.task_index, request.spec.run_index, base),
         )
         if replaced and replaced.size and not output.size:
