@@ -61,7 +61,6 @@ None has a test yet.
 
 Models found these by reading, or saw them once. None has been tried.
 
-- After the loss of an agent's disk, `costage logs` of a failed job printed nothing and exited with 0.
 - A lookup may trust a reverted etcd member if fewer than half of the sites answer in 5 s. A broker's uncommitted position may block lookups.
 - The timeouts of silent movers and sites restart at each failover.
 

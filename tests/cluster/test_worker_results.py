@@ -98,6 +98,14 @@ def test_logs_survive_the_loss_of_unsynced_results(run_script, run_costage):
     assert (result.returncode, result.stdout) == (0, expected)
 
 
+def test_missing_logs_of_a_failed_job_are_an_error(run_script, run_costage):
+    job_id = run_script("dirname $COSTAGE_LOCATION_FILE; false", "--wait", verb="submit").stdout.strip()
+    shutil.rmtree(run_costage("logs", job_id).stdout.strip())
+    for options in ([], ["--attempt", "0"]):
+        result = run_costage("logs", job_id, *options)
+        assert result.returncode == 1 and "logs of attempt 0 are missing" in result.stderr
+
+
 def test_missing_logs_of_a_completed_job_are_an_error(run_script, run_costage):
     job_id = run_script("dirname $COSTAGE_LOCATION_FILE", "--wait", verb="submit").stdout.strip()
     shutil.rmtree(run_costage("logs", job_id).stdout.strip())

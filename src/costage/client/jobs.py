@@ -34,6 +34,10 @@ def describe_job(status: JobView) -> str:
     return f"job {status.id} {status.state}" + (f": {status.reason}" if status.reason else "")
 
 
+def _has_ended_after_launch(status: JobView) -> bool:
+    return status.state.is_final and (status.is_launched or status.reason_code == "worker_failed")
+
+
 def _has_logs(status: JobView) -> bool:
     has_started = status.started_at is not None or status.attempt > 0
     return status.kind == JobKind.COMPUTE and has_started
@@ -100,7 +104,7 @@ class Job:
     def read_logs(self, *, follow: bool = False) -> Iterator[LogChunk]:
         """Yield the workers' output so far, or with `follow` until the job ends.
 
-        Raises UnavailableError if some of a completed job's output is missing.
+        Raises UnavailableError if some of a completed job's output is missing, or that of the failed tasks.
         """
         offsets: dict[str, int] = {}
         for status in self.watch_status(interval=0.25) if follow else [self.get_status()]:
@@ -112,12 +116,16 @@ class Job:
         if status.state == JobState.COMPLETED:
             yield from self._read_completed_logs(status, offsets)
             return
+        attempts: set[int] = set()
         # The job has no site between two attempts.
         for site in self._list_compute_sites(status) if status.site == ANY_SITE else [status.site]:
             if follow:
-                yield from self._read_final_logs(site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT))
+                logs = yield from self._read_final_logs(site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT))
             else:
-                yield from self._read_site_logs(site, ReadLogs(self.id, offsets))
+                logs = yield from self._read_site_logs(site, ReadLogs(self.id, offsets))
+            attempts |= logs.attempts
+        if status.attempt not in attempts and _has_ended_after_launch(status):
+            raise UnavailableError(f"the logs of attempt {status.attempt} are missing: its job directory was removed")
 
     def _list_compute_sites(self, status: JobView) -> list[str]:
         """Return the sites that may have run an attempt, beginning with the job's present one."""
@@ -130,14 +138,14 @@ class Job:
         errors, request = [], ReadLogs(self.id, {}, attempt=attempt)
         for name in self._list_compute_sites(self.get_status()):
             try:
-                yield from self._read_site_logs(name, request)
+                logs = yield from self._read_site_logs(name, request)
             except UnavailableError as error:
                 errors.append(error)
             else:
-                if request.offsets:
-                    break
-        if errors:
-            raise errors[0]
+                if attempt in logs.attempts:
+                    return
+        message = f"the logs of attempt {attempt} are missing: it has not started, or its job directory was removed"
+        raise errors[0] if errors else UnavailableError(message)
 
     def _read_completed_logs(self, status: JobView, offsets: dict[str, int]) -> Iterator[LogChunk]:
         indexes: frozenset[int] = frozenset()

@@ -42,6 +42,8 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     started_at: float | None = None
     ended_at: float | None = None
     attempt: int = 0
+    is_launched: bool = False
+    """The site's agent has reported that this attempt runs."""
     task_count: int = 0
     completed_task_count: int = 0
     source_sizes: dict[str, int] = msgspec.field(default_factory=dict)
@@ -151,6 +153,8 @@ class Logs(msgspec.Struct, frozen=True):
     """The workers have exited, and no data follows these chunks."""
     completed_indexes: frozenset[int] = frozenset()
     """In the last reply about a completed job: the shares whose whole standard output is at this site."""
+    attempts: frozenset[int] = frozenset()
+    """Those of the requested attempts whose job directory is at this site."""
 
 
 class ReadLogs(Request[Logs], frozen=True):

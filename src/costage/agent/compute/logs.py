@@ -54,4 +54,7 @@ def read_logs(
                 chunks.append(LogChunk(log_name, index, stream, data, offset + len(data)))
                 remaining_size -= len(data)
     is_finished = has_ended and remaining_size > 0
-    return Logs(chunks, is_finished, frozenset(shares if is_finished and counted_attempts is not None else ()))
+    attempts = frozenset(attempt for attempt, directory in directories.items() if directory.run_path.is_dir())
+    return Logs(
+        chunks, is_finished, frozenset(shares if is_finished and counted_attempts is not None else ()), attempts
+    )

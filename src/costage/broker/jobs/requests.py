@@ -388,6 +388,7 @@ class JobRequests:
             started_at=status.started_at,
             ended_at=status.ended_at,
             attempt=status.attempt,
+            is_launched=status.is_launched,
             task_count=count_tasks(job),
             completed_task_count=count_finished_tasks(job, status),
             source_sizes=assessment.source_sizes or {},
