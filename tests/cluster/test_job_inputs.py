@@ -81,7 +81,7 @@ def test_merge_runs_only_on_the_complete_result_of_its_dependency(testbed, tmp_p
         wait = f"until [ -e {tmp_path}/start ]; do sleep 0.1; done"
         first = submit_script(paths, f"{wait}; [ {{index}} = 0 -o -e {tmp_path}/fixed ]; {LIST_SCRIPT}", directory)
         merge = submit_merge(first.id)
-        cancelled = submit_script("/outputs/demo/none", "true", directory, after="merge", files_per_task=1)
+        cancelled = submit_script("/data/none", "true", directory, after="merge", files_per_task=1)
         assert (merge.last_status.state, merge.last_status.reason_code) == ("queued", "dependency")
         assert (submit_merge(first.id).id, cancelled.cancel().state) == (merge.id, "cancelled")
         (tmp_path / "start").touch()
@@ -96,7 +96,7 @@ def test_merge_runs_only_on_the_complete_result_of_its_dependency(testbed, tmp_p
     output = run_costage("run", f"/outputs/demo/{merge_id}", "--after", "merge", "--", "cat", "{files}")
     assert sorted(output.split()) == paths
     assert testbed.run_function("east", lambda: submit_merge(first_id).id) == merge_id
-    assert "/outputs/demo/none: no such file" in run_costage("status", last_id)
+    assert "/data/none: no such file" in run_costage("status", last_id)
 
 
 @pytest.mark.parametrize("files_per_task", [None, 1, 2])

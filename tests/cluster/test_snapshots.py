@@ -183,7 +183,9 @@ def test_mistyped_submission_is_refused_and_leaves_no_copy(testbed, tmp_path):
         with pytest.raises(costage.UsageError, match="the script missing"):
             submit_job([sys.executable, "missing.py"], tmp_path)
         with pytest.raises(FileNotFoundError, match="/data/rum"):
-            costage.Client().submit("/data/rum", ["true"], output="a", directory=tmp_path, after=dependency)
+            costage.Client().submit("/data/rum", ["true"], output="a", directory=tmp_path)
+        waiting = costage.Client().submit("/data/rum", ["true"], directory=tmp_path, after=dependency)
+        assert "/data/rum: no such file" in waiting.last_status.warning
         dependency.cancel()
         assert {entry.path for entry in costage.Client().list_directory("/outputs/.snapshots/demo")} == expected_paths
 

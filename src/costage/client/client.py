@@ -263,8 +263,8 @@ class Client:
         if spec.output_globs:
             spec = attach_snapshot(self, spec, is_dry_run=dry_run)
         status = self.session.call(job_api.SubmitJob(spec, self.session.site, dry_run))
-        if status.repetition_note:
-            logging.getLogger(__name__).warning("costage: %s", status.repetition_note)
+        if note := status.repetition_note or status.warning:
+            logging.getLogger(__name__).warning("costage: %s", note)
         return status
 
 

@@ -57,6 +57,8 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     """The `rate`, `time` and `memory` to ask for next time, from the usage of `workers`."""
     repetition_note: str = ""
     """Set in the reply to a submission that created no job, because one had its name already."""
+    warning: str = ""
+    """Set in the reply to a submission that is likely to fail later."""
 
 
 class SubmitJob(ChangeRequest[JobView], frozen=True):

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from costage.broker.cache.replica_index import ReplicaColumns
-from costage.model.errors import AccessDeniedError, JobRefusedError
+from costage.model.errors import AccessDeniedError, JobRefusedError, PathNotFoundError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobSpec
 from costage.model.paths import OUTPUT_ROOT, is_output_path
@@ -43,12 +43,16 @@ def resolve_files(namespace: Namespace, identity: Identity, spec: JobSpec) -> Jo
     return JobFiles(namespace.get_columns(file_ids), len(file_ids) - len(primary_ids))
 
 
-def check_archive_paths(namespace: Namespace, identity: Identity, spec: JobSpec) -> None:
-    """Raise for a mistyped path of a job that waits for others. They can create only outputs and dataset names."""
+def check_archive_paths(namespace: Namespace, identity: Identity, spec: JobSpec) -> str:
+    """Return a warning about a missing archive path of a job that waits for others. It may be imported meanwhile."""
     for dataset in (spec.dataset, spec.secondary):
         roots = {path: path.split("/")[1] for path in dataset if path.startswith("/")}
         if paths := [path for path, root in roots.items() if not may_select_path(f"/{root}", OUTPUT_ROOT)]:
-            namespace.resolve_columns(tuple(paths), identity)
+            try:
+                namespace.resolve_columns(tuple(paths), identity)
+            except PathNotFoundError as error:
+                return f"{error}; the job fails unless that changes before its dependencies complete"
+    return ""
 
 
 def check_access(namespace: Namespace, index: ReplicaColumns, identity: Identity, job: Job) -> None:

@@ -181,8 +181,9 @@ class JobRequests:
         check_free_output_size(self._context, job)
         job, environment_entries = self._context.environment_cipher.detach_environment(job)
         job_input, assessment = None, Assessment(self.dependencies.find_wait_reason(job))
+        warning = ""
         if assessment.reason:
-            check_archive_paths(self._context.namespace, identity, job.spec)
+            warning = check_archive_paths(self._context.namespace, identity, job.spec)
         else:
             job_input = self._resolve_input(identity, job)
             job, assessment = job_input.job, self._assess_submission(now, job_input, request.is_dry_run)
@@ -196,7 +197,7 @@ class JobRequests:
                 self._lifecycle.table.inputs.add_input(job_input)
                 self._lifecycle.assessments[job.job_id] = assessment
                 self._previewer.handle_submission(job.job_id, assessment)
-        return self._build_view(job, status, assessment)
+        return replace(self._build_view(job, status, assessment), warning=warning)
 
     def _require_job_scope(self, identity: Identity, action: Literal["read", "cancel"], job: Job) -> None:
         """A token with only storage scopes may follow and cancel a staging job that it could have submitted."""
