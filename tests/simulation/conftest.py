@@ -21,6 +21,7 @@ def create_cluster(monkeypatch):
             for index in range(80)
         ]
         options = {"server_lost_timeout": LOST_TIMEOUT, "recall_window": recall_window, "best_effort_fraction": 1.0}
+        options["output_quota"] = 10**15  # One user fills the output space.
         monkeypatch.setattr(
             cluster_module, "draw_config", lambda seed: replace(draw_config(seed), servers=servers, **options)
         )
