@@ -23,10 +23,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
 | K10 | With `--output`, a script or configuration file names a data file by its absolute path, and it is edited after the submission. Tasks read the edit. | `test_data_file_that_a_script_names_is_read_as_submitted` |
-| physicist 12 | An idle background process in `/` listens on a socket, or forbids inspection. It is killed as a daemon, and the job completes. | |
 | L6 | The mount caches an output directory's own name for 1 s. | |
 | R6-3 | With `--output`, tasks open a data file by its absolute path with `O_RDWR`, which counts as their write. They read later edits. | `test_read_write_open_does_not_hide_an_edit_of_a_data_file` |
-| R6-4 | A task renames a copied trial result so that it matches `--output`. Every task saves it. | `test_renamed_trial_result_is_no_output` |
 
 ## Failures and hangs
 

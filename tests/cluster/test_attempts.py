@@ -10,6 +10,7 @@ import pytest
 
 import costage
 from costage.model.identity import Identity
+from costage.model.processes import read_stat_fields
 from costage.protocol.user_api import ListDirectory, LocateFiles
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.interfaces import GatewayConnection, run_mount
@@ -245,3 +246,29 @@ def test_attempt_at_a_healed_site_cannot_replace_the_result_of_the_next_attempt(
     expected = {"0/result": f"{first.site}\n".encode(), "1/result": f"{second.site}\n".encode()}
     assert testbed.run_function(first.site, check_result) == expected
     assert (tmp_path / "runs-0").read_text() == f"{first.site}\n"
+
+
+def test_attempt_without_its_agent_cannot_change_the_local_files_of_the_next_attempt(testbed, tmp_path):
+    script = """
+        if mkdir first; then
+            echo $$ > first/process_id
+            until [ -e released ]; do sleep 0.1; done
+        fi
+        echo $COSTAGE_SITE > result-{index}
+    """
+    options, id_path = {"site": "any", "workers": 1, "files_per_task": 1}, tmp_path / "first/process_id"
+    job_id = testbed.run_function("archive", lambda: submit_script(script, tmp_path, **options).id)
+    wait_until(lambda: id_path.exists() and id_path.read_text(), TIMEOUT)
+    first = testbed.run_function("archive", lambda: costage.Client().get_job(job_id).get_status())
+    testbed.faults.kill_process(f"agent-{first.site}")
+    try:
+        second = testbed.run_function("archive", lambda: costage.Client().get_job(job_id).wait(TIMEOUT))
+        (tmp_path / "released").touch()
+        # A shell whose child is stopped inside `vfork` has the state D.
+        wait_until(lambda: read_stat_fields(int(id_path.read_text())).get(3, b"T") in b"TD")
+    finally:
+        testbed.faults.restart_process(f"agent-{first.site}")
+        testbed.wait_until_ready()
+    wait_until(lambda: read_stat_fields(int(id_path.read_text())).get(3, b"Z") == b"Z", TIMEOUT)
+    assert (second.state, second.attempt) == ("completed", 1)
+    assert [path.read_text() for path in tmp_path.glob("result-*")] == [f"{second.site}\n"] * 2

@@ -61,11 +61,3 @@ def test_read_write_open_does_not_hide_an_edit_of_a_data_file(testbed, tmp_path)
     status = wait_for_job(testbed, job_id)
     content, _ = read_output(testbed, f"/outputs/demo/{job_id}/0/result")
     check_promise(status.state != "completed" or content == b"cut=submitted", f"completed with {content!r}")
-
-
-@mark_known_bug("R6-4")
-def test_renamed_trial_result_is_no_output(testbed, tmp_path):
-    (tmp_path / "trial.txt").write_text("100")
-    status = run_script(testbed, "echo 1 > count.txt; mkdir out; mv *.txt out", tmp_path, output="out/*")
-    content, _ = read_output(testbed, f"/outputs/demo/{status.id}/0/out/trial.txt")
-    check_promise(content is None, "saved the trial's result")

@@ -25,10 +25,21 @@ WAIT_FOR_START = "until [ -e started ]; do sleep 0.05; done"
         ("(exec 3< costage-mount-0/input; cd /; touch $OLDPWD/started; sleep 600; :)", True),
         ("(cd /; touch $OLDPWD/started; sleep 600; :)", True),
         (f"(cd /; export OLDPWD; exec {SERVER} 'while True: pass')", True),
-        (f"(cd /; export OLDPWD; exec {SERVER} 'server.accept()')", False),
+        (f"(cd /; export OLDPWD; exec {SERVER} 'server.accept()')", True),
+        (f"(cd /; export OLDPWD; exec {SERVER} 'import ctypes; ctypes.CDLL(None).prctl(4, 0); server.accept()')", True),
+        ("(cd /; touch $OLDPWD/started; exec tail -f /dev/null)", False),
         ("(touch started; exec sleep 600)", False),
     ],
-    ids=["analysis", "reader in the root directory", "script in the root directory", "busy server", "daemon", "sleep"],
+    ids=[
+        "analysis",
+        "reader in the root directory",
+        "script in the root directory",
+        "busy server",
+        "server",
+        "uninspectable",
+        "tail",
+        "sleep",
+    ],
 )
 def test_background_process_without_an_open_output(tmp_path, script, is_killed_at_work):
     (tmp_path / "costage-mount-0").mkdir()

@@ -265,3 +265,12 @@ def test_run_that_destroys_an_earlier_runs_unread_file_fails(job, script):
 )
 def test_runs_may_reuse_a_file(job, script):
     assert job.run_attempt(script, [0], run_count=3) == [""]
+
+
+@pytest.mark.parametrize("script", ["true > result", "rm result"])
+def test_overwrite_counts_without_its_records(job, script):
+    job.run_attempt(f"if test $I = 0; then echo 0 > result; else {script}; false; fi")
+    shutil.rmtree(job.job_root / "writes")
+    assert job.run_attempt("echo $I > result", [1], attempt=1) == [OVERWRITTEN]
+    assert job.run_attempt("echo constant > result", attempt=2) == ["", ""]
+    assert sorted(os.listdir(job.directory)) == ["link", "result"]

@@ -236,3 +236,12 @@ def test_change_of_only_metadata_makes_no_output(run_task, script):
 def test_inconspicuous_update_of_a_copied_match_fails_the_task(run_task, script):
     with pytest.raises(ShareError, match="every task would repeat"):
         run_task("seq 1 > trial.txt", "*.txt", script)
+
+
+@pytest.mark.parametrize("setup_script", ["seq 1 > trial.txt", "seq 99 > trial.txt"], ids=["copied", "linked"])
+@pytest.mark.parametrize("program", ["mv", "ln"])
+def test_renamed_trial_result_is_no_output(run_task, setup_script, program):
+    script = f"echo 2 > own.txt; mkdir out; {program} *.txt out"
+    assert run_task(f"{setup_script}; echo 2 > own.txt; touch -d yesterday *", "out/*", script)[0] == {
+        "out/own.txt": "2\n"
+    }

@@ -1,7 +1,9 @@
 """A worker saves its outputs in parallel."""
 
 import contextlib
+import os
 import subprocess
+import sys
 import threading
 from pathlib import Path
 from unittest.mock import Mock
@@ -127,3 +129,15 @@ def test_each_run_keeps_its_result(tmp_path, scripts, message):
     with pytest.raises(ShareError, match=message) if message else contextlib.nullcontext():
         for command in detect_overwrites([["sh", "-ec", script] for script in scripts], tmp_path, ["*.out"]):
             subprocess.run(command, cwd=tmp_path, check=True)
+
+
+@pytest.mark.parametrize("pattern", ["*/result", "*/r*", "**/result"])
+@pytest.mark.parametrize("mode", [0o644, 0])
+def test_inaccessible_directory_hides_no_match(tmp_path, pattern, mode):
+    subprocess.run(["sh", "-ec", "mkdir a b; touch a/result b/result"], cwd=tmp_path, check=True)
+    (tmp_path / "b").chmod(mode)
+    program = f"from costage.worker.outputs import *; find_outputs(Path.cwd(), [{pattern!r}])"
+    prefix = [] if os.geteuid() else ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    result = subprocess.run([*prefix, sys.executable, "-c", program], cwd=tmp_path, capture_output=True, text=True)
+    (tmp_path / "b").chmod(0o700)
+    assert "cannot search the directory 'b'" in result.stderr

@@ -34,7 +34,7 @@ from costage.protocol.mover_api import AllocateSendRates
 from costage.protocol.rpc_async import BrokerClient
 from costage.protocol.rpc_base import BrokerRequest, GetIdentity, GetRevision, ReplyT, Request, list_request_types
 from costage.protocol.rpc_server import RequestHandler, RpcServer, current_token
-from costage.protocol.service_api import AgentReport
+from costage.protocol.service_api import AgentReply, AgentReport
 from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import TokenIssuer
 from costage.protocol.worker_api import WatchReservation
@@ -69,9 +69,7 @@ class AgentService:
         self._reconciler = MultiSiteReconciler(config, process.site, state)
         self._leases = LeaseKeeper(config, follower, authority, self._pool)
         self._reconciler.defer_deletion = self._leases.defer_deletion
-        self._reporter = Reporter(
-            state, self._broker, self._pool, self._build_report, self._reconciler.handle_broker_reply
-        )
+        self._reporter = Reporter(state, self._broker, self._pool, self._build_report, self._handle_broker_reply)
         handle_step = self._reporter.may_have_facts.set
         self._storage = StorageDriver(self._reconciler, self._pool, handle_step)
         self._jobs = JobRunner(
@@ -181,6 +179,10 @@ class AgentService:
 
     async def _forward_request(self, request: Request[ReplyT]) -> ReplyT:
         return await self._broker.forward_request(request, token=current_token.get(), timeout=FORWARD_TIMEOUT)
+
+    def _handle_broker_reply(self, sent_at: float, reply: AgentReply) -> None:
+        self._reconciler.handle_broker_reply(sent_at, reply)
+        self._jobs.handle_broker_reply(sent_at, reply)
 
     def _build_report(self) -> AgentReport:
         return replace(

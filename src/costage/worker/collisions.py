@@ -211,7 +211,7 @@ class TaskWrites:
                 "put {index} in the file's name, or match it with --output, and submit the job again",
                 overwritten_tasks,
             )
-        if self._index in self._records.overwriting_tasks and self._records.unrecorded_tasks:
+        if self._records.has_unrecorded_overwrite(self._index):
             raise OverwriteError(
                 "the task wrote over another task's local file in an attempt whose records are not at this site: "
                 "submit the job again"

@@ -86,6 +86,8 @@ class JobDirectory:
         self.launch_path = path / "launch.json"
         self.retry_id_path = path / "retry_id"
         self.token_path = path / "token"
+        self.lease_path = path / "lease"
+        """The Unix time until which the broker starts no other attempt."""
         self.locations_path = path / "locations"
         self.config_snapshot_path = path / "config"
         self.gateways_path = path / "gateways"

@@ -28,6 +28,16 @@ def _match_components(names: Sequence[str], components: Sequence[str]) -> bool:
 def match_files(directory: Path, pattern: str, is_excluded: PathFilter) -> set[Path]:
     if os.path.isabs(pattern) or ".." in Path(pattern).parts:
         raise ShareError("output_missing", f"--output {pattern!r} leaves the worker's directory")
+    for parent in Path(pattern).parents:
+        for name in map(Path, glob.iglob(f"{parent}/", root_dir=directory, recursive=True)):
+            # `glob` takes such a directory for an empty one.
+            if not os.access(directory / name, os.R_OK | os.X_OK) and not any(
+                is_excluded(directory / ancestor) for ancestor in (name, *name.parents)
+            ):
+                raise ShareError(
+                    "output_failed",
+                    f"--output {pattern!r} cannot search the directory {str(name)!r}: permission denied",
+                )
     names = glob.iglob(pattern, root_dir=directory, recursive=True)
     return {path for name in names for path in _iterate_files(directory, directory / name, is_excluded)}
 

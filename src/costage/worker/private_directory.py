@@ -12,7 +12,7 @@ import threading
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
-from costage.client.snapshots import CODE_SUFFIXES, DirectorySnapshot, SnapshotBuilder, load_snapshot
+from costage.client.snapshots import CODE_SUFFIXES, DirectorySnapshot, SnapshotBuilder, SnapshotEntry, load_snapshot
 from costage.model.errors import CostageError
 from costage.model.paths import SNAPSHOT_VARIABLE
 from costage.worker.directory_trees import remove_tree
@@ -48,6 +48,11 @@ def _get_version(status: os.stat_result) -> tuple[int, ...]:
     if stat.S_ISDIR(status.st_mode):
         return status.st_ino, status.st_mode
     return status.st_ino, status.st_mode, status.st_nlink, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _get_content_version(status: os.stat_result) -> tuple[int, ...]:
+    """A rename or a hard link keeps it."""
+    return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
 
 
 def names_submit_directory(launch: Launch) -> bool:
@@ -97,6 +102,8 @@ class PrivateDirectory:
         self._submit_directory = Path(submit_directory)
         self._entries = {os.fsdecode(entry.name): entry for entry in snapshot.entries}
         self._versions: dict[str, tuple[int, ...]] = {}
+        self._original_names: dict[tuple[int, ...], str] = {}
+        """By content version."""
         self._read_names: set[str] = set()
         self._rewritten_names: set[str] = set()
         self._unwritten_names: set[str] = set()
@@ -126,7 +133,8 @@ class PrivateDirectory:
             path.write_bytes(entry.data)
             path.chmod(stat.S_IMODE(entry.mode) & 0o777 | stat.S_IRUSR)
             os.utime(path, ns=(entry.modified_at, entry.modified_at))
-        self._versions[name] = _get_version(path.lstat())
+        self._versions[name] = _get_version(status := path.lstat())
+        self._original_names[_get_content_version(status)] = name
 
     def move_directory(self, root: Path) -> None:
         """Assign the directory to the next task."""
@@ -164,14 +172,20 @@ class PrivateDirectory:
         path = self.path / name
         return os.path.lexists(path) and _get_version(path.lstat()) == self._versions[name]
 
+    def _find_unchanged_entry(self, path: Path) -> SnapshotEntry | None:
+        name = self._resolve_name(str(path).removeprefix(f"{self.path}/"))
+        if name in self._entries and (name in self._unwritten_names or self._has_version(name)):
+            return self._entries[name]
+        with contextlib.suppress(OSError):
+            original_name = self._original_names.get(_get_content_version(path.lstat()), name)
+            if original_name != name:
+                return self._entries[original_name]
+        return None
+
     def is_unchanged(self, path: Path) -> bool:
-        """Return whether `path` is a file or a link of the snapshot that the task has not written."""
-        entry = self._entries.get(name := self._resolve_name(str(path).removeprefix(f"{self.path}/")))
-        return (
-            entry is not None
-            and not stat.S_ISDIR(entry.mode)
-            and (name in self._unwritten_names or self._has_version(name))
-        )
+        """Return whether `path` is any name of a file or a link of the snapshot that the task has not written."""
+        entry = self._find_unchanged_entry(path)
+        return entry is not None and not stat.S_ISDIR(entry.mode)
 
     def remove_aliases(self, names: Sequence[str]) -> list[str]:
         """Keep one name of each file that also matches through a link of the snapshot, preferably its own."""
@@ -224,7 +238,7 @@ class PrivateDirectory:
         for pattern in output_globs:
             for match in map(Path, glob.iglob(pattern, root_dir=self.path, recursive=True)):
                 link = next((name for name in (*match.parents, match) if self.is_unchanged(self.path / name)), None)
-                if not (link and os.path.isabs(self._entries[self._resolve_name(str(link))].data)):
+                if not (link and (entry := self._find_unchanged_entry(self.path / link)) and os.path.isabs(entry.data)):
                     continue
                 for path in itertools.islice(_walk_linked_files(self.path / match), _MAX_LINKED_FILE_COUNT):
                     if path != self.path / link and path.is_file() and path.stat().st_ctime_ns > self._started_at:

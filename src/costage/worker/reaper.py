@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 import resource
 import selectors
 import signal
@@ -38,6 +37,17 @@ DESCENDANT_TIMEOUT = 30.0
 """The same after its command has succeeded. Waits for the mount do not count."""
 KILL_REQUEST_SIGNAL = signal.SIGUSR1
 _POLL_INTERVAL = 0.2
+_DAEMON_NAMES = (
+    "ssh-agent",
+    "gpg-agent",
+    "dirmngr",
+    "keyboxd",
+    "scdaemon",
+    "dbus-daemon",
+    "dbus-launch",
+    "Xvfb",
+    "tail",
+)
 
 
 class CommandRequest(msgspec.Struct, frozen=True):
@@ -184,7 +194,7 @@ class _RunningCommand:
             pass
 
     def wait_for_descendants(self, request: CommandRequest) -> None:
-        """Raise unless every descendant of a successful command ends by itself, or is an idle server or `sleep`."""
+        """Raise unless every descendant of a successful command ends by itself, or is a known daemon or `sleep`."""
         self.wait_for_children(DRAIN_TIMEOUT)
         # The command has killed the earlier ones itself, as with `kill $!`.
         self._last_orphan_signal = 0
@@ -214,7 +224,7 @@ class _RunningCommand:
 
 
 def _is_daemon(process_id: int) -> bool:
-    return read_process_link(process_id, "cwd") == "/"
+    return read_process_link(process_id, "cwd") in ("/", "")  # `ssh-agent` forbids its inspection.
 
 
 def _read_cpu_time(process_id: int) -> int:
@@ -223,32 +233,22 @@ def _read_cpu_time(process_id: int) -> int:
     return sum(int(fields.get(number, 0)) for number in range(14, 18))
 
 
-def _list_listening_sockets(process_id: int) -> set[str]:
-    """Return the targets that descriptors of the listening sockets have, in the process's network namespace."""
-    tcp_table = read_process_file(process_id, "net/tcp") + read_process_file(process_id, "net/tcp6")
-    inodes = [row[9] for row in map(bytes.split, tcp_table.splitlines()) if row[3] == b"0A"]
-    inodes += re.findall(
-        rb"^\w+: \w+ \w+ 00010000 \w+ \w+ +(\d+)", read_process_file(process_id, "net/unix"), re.MULTILINE
-    )
-    return {f"socket:[{inode.decode()}]" for inode in inodes}
-
-
 def _waits_for_mount(process_id: int) -> bool:
     return read_process_file(process_id, "wchan") == b"request_wait_answer"
 
 
 def _may_write(process_id: int, stdout_name: str, private_directory: str | None) -> bool:
-    """Any process may open an output later. Only a daemon that awaits requests, and has no file of the job, is idle."""
-    # The link of a zombie is empty, and so is that of `ssh-agent`, which forbids its inspection.
-    if (directory := read_process_link(process_id, "cwd")) != "/":
-        return bool(directory)
-    targets = set()
+    """Any process may hold a result or compute one later. Only a known daemon without a file of the job is idle."""
+    fields = read_stat_fields(process_id)
+    if not fields or (fields[3] in b"ZX" and int(fields[20]) <= 1):  # The state, and the number of threads.
+        return False
+    if get_program_name(process_id) not in _DAEMON_NAMES or not _is_daemon(process_id):
+        return True
     for number in list_process_directory(process_id, "fd"):
-        targets.add(target := read_process_link(process_id, f"fd/{number}"))
+        target = read_process_link(process_id, f"fd/{number}")
         is_output = "/outputs/" in target or (private_directory and Path(target).is_relative_to(private_directory))
         if f"/{MOUNT_PREFIX}" in target or (
             (target == stdout_name or is_output) and is_write_descriptor(process_id, number)
         ):
             return True
-    is_passive = get_program_name(process_id) == "tail" or targets & _list_listening_sockets(process_id)
-    return not is_passive or _waits_for_mount(process_id)
+    return _waits_for_mount(process_id)

@@ -30,6 +30,7 @@ from costage.worker.command import expand_commands
 from costage.worker.errors import OverwriteError, ShareError
 from costage.worker.first_reads import load_first_blocks
 from costage.worker.job_directory import LOSS_CODES, STREAMS, JobDirectory, Launch, Share, ShareResult
+from costage.worker.lease import AttemptLease
 from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import MAX_MOUNT_RATE, UNMOUNT_TIMEOUT, Mount
 from costage.worker.named_files import NamedFiles
@@ -84,6 +85,7 @@ class WorkerSupervisor:
         """A reaper or the job directory has failed, so further tasks would fail too."""
         become_subreaper()
         self._processes = ProcessSet(len(shares), create_tracer)
+        self._lease = AttemptLease(directory.lease_path, self._processes)
         self._workers = {share.index: worker for share, worker in zip(shares, self._processes.workers, strict=True)}
         reservation = msgspec.json.decode(launch.environment["COSTAGE_RESERVATION"], type=Reservation)
         self._rate = reservation.rate
@@ -170,6 +172,7 @@ class WorkerSupervisor:
                     if self._queue:
                         self._queue.load_assignments()
                     self._tokens.renew_tokens()
+                    self._lease.enforce_expiry()
                     thread.join(_POLL_INTERVAL)
                     if self._should_stop(results_status):
                         self._handle_sigterm()
@@ -384,6 +387,7 @@ class WorkerSupervisor:
         stdout_path, stderr_path = (str(self._directory.get_log_path(task.index, stream)) for stream in STREAMS)
         is_private = bool(self._launch.output_globs)
         for run_index, arguments in enumerate(commands):
+            self._lease.wait_for_renewal()
             self._processes.raise_if_stopping()
             if run_index:
                 self._tokens.write_token(worker_index, task.index, run_index)

@@ -54,9 +54,11 @@ def _lock_existing_file(descriptor: int, path: str) -> bool:
 class WriteRecords:
     def __init__(self, directory: Path, launch: Launch) -> None:
         self._directory = directory
+        self._marker_directory = Path(launch.working_directory, f".costage-overwrites-{launch.submitted_at:.6f}")
+        """Has the `writers` of each task's expected contents, for an attempt at another site."""
         self.attempt = launch.attempt
         self.submitted_at = launch.submitted_at
-        self.overwriting_tasks = decode_task_set(launch.overwriting_tasks)
+        self._overwriting_tasks = decode_task_set(launch.overwriting_tasks)
         self.has_several_tasks, self.has_several_runs = launch.task_count > 1, launch.has_several_runs
         directory.mkdir(exist_ok=True)
         temporary_path = directory / secrets.token_hex()
@@ -127,6 +129,25 @@ class WriteRecords:
     def add_expected_content(self, task_index: int, content: ExpectedContent) -> None:
         with (self._directory / f"{task_index}.expected").open("ab") as file:
             file.write(msgspec.json.encode(content) + b"\n")
+        with contextlib.suppress(OSError):  # With `--output`, the site may lack the submit directory.
+            while True:
+                self._marker_directory.mkdir(exist_ok=True)
+                # Another task removes the directory while it is empty.
+                with (
+                    contextlib.suppress(FileNotFoundError),
+                    (self._marker_directory / str(task_index)).open("a") as marker,
+                ):
+                    return print(content.writers.hex(), file=marker)
+
+    def has_unrecorded_overwrite(self, task_index: int) -> bool:
+        """Return whether the task may have destroyed the data of one of `unrecorded_tasks`."""
+        if not self.unrecorded_tasks:
+            return False
+        try:
+            bitmaps = map(bytes.fromhex, (self._marker_directory / str(task_index)).read_text().split())
+        except OSError:
+            return task_index in self._overwriting_tasks
+        return any(subtract_task_set(writers, self.unrecorded_tasks) != writers for writers in bitmaps)
 
     def list_expected_contents(self, task_index: int) -> list[ExpectedContent]:
         """Those of the task's earlier runs are included, since their overwrites persist."""
@@ -138,6 +159,9 @@ class WriteRecords:
 
     def remove_expected_contents(self, task_index: int) -> None:
         (self._directory / f"{task_index}.expected").unlink(missing_ok=True)
+        with contextlib.suppress(OSError):
+            (self._marker_directory / str(task_index)).unlink()
+            self._marker_directory.rmdir()
 
     def _get_save_marker(self, status: os.stat_result) -> Path:
         return self._directory / f"{status.st_ino}-{status.st_size}-{status.st_mtime_ns}.saved"

@@ -78,6 +78,10 @@ def write_config_snapshot(directory: JobDirectory, config_path: Path) -> None:
         _write_private_file(directory, directory.config_snapshot_path, snapshot)
 
 
+def write_lease(directory: JobDirectory, expires_at: float) -> None:
+    _write_private_file(directory, directory.lease_path, str(expires_at).encode())
+
+
 def write_token(directory: JobDirectory, token: str) -> None:
     _write_private_file(directory, directory.token_path, token.encode())
 

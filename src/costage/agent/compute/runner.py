@@ -5,6 +5,7 @@ import functools
 import logging
 import sqlite3
 import time
+from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
@@ -42,7 +43,7 @@ from costage.model.jobs import TASKS_LOST_CODE, Job, JobState
 from costage.model.shares import split_workers
 from costage.model.tasks import count_tasks, decode_task_set
 from costage.protocol.monitoring_api import WorkerTotals
-from costage.protocol.service_api import JobReport
+from costage.protocol.service_api import AgentReply, JobReport
 from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
 from costage.protocol.user_api import Locations
 from costage.store.environments import fetch_environment
@@ -56,6 +57,8 @@ KILL_DELAY = 2.0
 MAINTENANCE_INTERVAL = 600.0
 SAVE_RETRY_DELAY = 1.0
 CPU_POLL_INTERVAL = 3.0
+LEASE_FRACTION, LEASE_RENEWAL_FRACTION = 0.95, 0.05
+"""Of `server_lost_timeout`, after which the broker ends the attempts of a silent site."""
 
 _logger = logging.getLogger(__name__)
 
@@ -116,7 +119,37 @@ class JobRunner:
         self._shortage: scratch.ScratchShortage | None = None
         self._scratch_interruptions: dict[int, Interruption] = {}
         self._save_error = ""
+        self._broker_replies: deque[tuple[float, int]] = deque(maxlen=256)
+        """The monotonic time of each answered report, and the broker's sequence."""
         self.has_work = asyncio.Event()
+
+    def handle_broker_reply(self, sent_at: float, reply: AgentReply) -> None:
+        self._broker_replies.appendleft((sent_at, reply.sequence))
+
+    def _compute_lease_expiry(self, attempt: Attempt) -> float:
+        state = self._follower.state
+        if not self.tracker.is_desired(attempt):
+            return 0.0
+        # An older state may lack the end of the attempt.
+        sent_at = next((sent_at for sent_at, sequence in self._broker_replies if sequence <= state.sequence), None)
+        status, expires_at = state.job_statuses[attempt.job_id], 0.0
+        if sent_at is not None:
+            expires_at = time.time() - (time.monotonic() - sent_at) + LEASE_FRACTION * self.config.server_lost_timeout
+        if attempt.max_width or status.started_at is None:
+            return expires_at
+        return max(expires_at, status.started_at + state.jobs[attempt.job_id].time_limit)
+
+    async def _renew_lease(self, attempt: Attempt, directory: JobDirectory) -> None:
+        written_expiry = 0.0
+        while True:
+            expires_at = self._compute_lease_expiry(attempt) if self._broker_replies else 0.0
+            if expires_at and expires_at > written_expiry + LEASE_RENEWAL_FRACTION * self.config.server_lost_timeout:
+                try:
+                    await asyncio.to_thread(directories.write_lease, directory, expires_at)
+                    written_expiry = expires_at
+                except OSError as error:
+                    _logger.warning("cannot renew the lease: %s", error, extra={"job_id": attempt.job_id})
+            await asyncio.sleep(REPORT_INTERVAL)
 
     def issue_job_token(self, job: Job, attempt: int, scopes_expire_at: float | None = None) -> str:
         """The token outlasts the time limit, because an HTTP client reads it only once."""
@@ -267,8 +300,10 @@ class JobRunner:
             supervisors = self._supervisors[job_id] = self._attach_supervisors(attempt, directory, is_new)
             stop_task = self._tasks.create_task(self._stop_on_request(supervisors, self._stop_delays[job_id]))
             report_task = self._tasks.create_task(self._poll_reports(job_id, supervisors))
+            lease_task = self._tasks.create_task(self._renew_lease(attempt, directory))
             interruption = await supervisors.wait_for_exit(functools.partial(self._handle_progress, job_id))
             stop_task.cancel()
+            lease_task.cancel()
             interruption = self._scratch_interruptions.get(job_id, interruption)
             report_task.cancel()
             await self._receive_reports(job_id, self._supervisors.pop(job_id))
@@ -337,6 +372,7 @@ class JobRunner:
         await asyncio.to_thread(directories.inherit_write_records, directory, earlier_directories)
         await asyncio.to_thread(directories.write_retry_id, directory, attempt.retry_id or "")
         await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
+        await asyncio.to_thread(directories.write_lease, directory, self._compute_lease_expiry(attempt))
         if self.config.gateways:
             names = await asyncio.to_thread(self.get_directory(job, attempt.attempt - 1).read_gateway_names)
             await asyncio.to_thread(directories.add_gateway_names, directory, names)

@@ -96,7 +96,7 @@ class JobLifecycle:
             self.end_job(now, booking.job.job_id, JobState.COMPLETED)
             return
         status = self._statuses[booking.job.job_id]
-        attempts = (*status.unreported_attempts, status.attempt) if count_tasks(booking.job) > 1 else ()
+        attempts = (*status.unreported_attempts, status.attempt) if count_tasks(booking.job) else ()
         self._set_state(status.job_id, JobState.RUNNING, _NO_REASON, started_at=now, unreported_attempts=attempts)
 
     def end_job(self, now: float, job_id: int, state: JobState, reason: Reason = _NO_REASON) -> None:
