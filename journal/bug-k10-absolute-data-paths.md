@@ -19,5 +19,11 @@ writes beside its input.
 **Test.** `test_data_file_with_an_absolute_path_is_read_as_submitted`,
 `test_queued_job_fails_after_an_edit_of_its_data_and_loses_no_write`.
 
-**Cost.** An edit fails all later tasks, until it is undone. A path inside a script or a configuration file still names the
-original.
+**Paths inside scripts.** A mention of the submit directory in any copied file now makes the filter trace opens for reading
+(`test_task_fails_if_its_script_reads_an_edited_original`). Failing on the mention alone would fail jobs beside a log or a build file.
+
+**Read-write opens (R6-3).** Such an open counted as the job's write, and hid all later edits. Now a write counts only if inotify
+shows it after a traced open (`test_read_write_open_does_not_hide_an_edit`).
+
+**Cost.** An edit fails all later tasks, until it is undone. A computed path is not seen: tracing every job would also fail those
+that read an original on purpose, through `$COSTAGE_SUBMIT_DIRECTORY`.

@@ -22,9 +22,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
-| K10 | With `--output`, a script or configuration file names a data file by its absolute path, and it is edited after the submission. Tasks read the edit. | `test_data_file_that_a_script_names_is_read_as_submitted` |
+| K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
 | L6 | The mount caches an output directory's own name for 1 s. | |
-| R6-3 | With `--output`, tasks open a data file by its absolute path with `O_RDWR`, which counts as their write. They read later edits. | `test_read_write_open_does_not_hide_an_edit_of_a_data_file` |
 
 ## Failures and hangs
 

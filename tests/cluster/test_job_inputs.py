@@ -156,15 +156,17 @@ def test_exclusion_does_not_hide_what_a_cancelled_task_has_removed(
     testbed, tmp_path, run_costage, removed_index, expected_run_count
 ):
     paths = archive_files(testbed, f"/data/cancelled{removed_index}", 2)
-    script = "touch list; cd $COSTAGE_SUBMIT_DIRECTORY; echo >> runs-{index}; echo {index} > result-{index}; "
-    script += f"test {{index}} = 0 || (rm result-{removed_index}; touch removed; sleep {TIMEOUT})"
+    # The tasks start in any order.
+    script = "touch list; cd $COSTAGE_SUBMIT_DIRECTORY; rank=1; test -e first || cp $COSTAGE_FILE_LIST first; "
+    script += "cmp -s first $COSTAGE_FILE_LIST && rank=0; echo >> runs-$rank; echo $rank > result-$rank; "
+    script += f"test $rank = 0 || (rm result-{removed_index}; touch removed; sleep {TIMEOUT})"
     job_id = testbed.run_function(
         "east", lambda: submit_script(paths, script, tmp_path, workers=1, files_per_task=1, output="list").id
     )
     wait_until((tmp_path / "removed").exists, TIMEOUT)
     wait_until(lambda: '"completed_task_count": 1' in run_costage("status", job_id, "--json"), TIMEOUT)
     run_costage("cancel", job_id)
-    run_costage("retry", job_id, "--exclude", paths[1])
+    run_costage("retry", job_id, "--exclude", *set(paths) - {(tmp_path / "first").read_text().strip()})
     run_costage("wait", job_id)
     assert (tmp_path / "result-0").exists() and (tmp_path / "runs-0").read_text() == "\n" * expected_run_count
 

@@ -190,3 +190,29 @@ def test_mistyped_submission_is_refused_and_leaves_no_copy(testbed, tmp_path):
         assert {entry.path for entry in costage.Client().list_directory("/outputs/.snapshots/demo")} == expected_paths
 
     testbed.run_function("east", submit_jobs)
+
+
+@pytest.mark.parametrize(
+    ("script", "expected_code"),
+    [
+        ("cat {source}/cuts", "input_changed"),
+        ("cd {source}; cat c*", "input_changed"),
+        ("cat <> {source}/cuts", "input_changed"),
+        ("echo {source}/cuts; cat cuts {source}/run.sh", ""),
+        ("echo b 1<> {source}/cuts; cat {source}/cuts", ""),
+    ],
+)
+def test_task_fails_if_its_script_reads_an_edited_original(testbed, tmp_path, script, expected_code):
+    (source := tmp_path / "source").mkdir()
+    (source / "cuts").write_text("submitted")
+    (source / "run.sh").write_text(script.format(source=source))
+
+    def run_job():
+        command = f"until test -e {tmp_path}/edited; do sleep 0.1; done; sh run.sh > result.txt"
+        job = submit_job(["sh", "-ec", command], source, workers=1)
+        (source / "cuts").write_text("edited")
+        (tmp_path / "edited").touch()
+        return job.wait(TIMEOUT)
+
+    status = testbed.run_function("east", run_job)
+    assert (status.state == "completed", status.reason_code) == (not expected_code, expected_code)

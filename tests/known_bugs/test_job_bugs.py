@@ -38,26 +38,13 @@ def test_tasks_do_not_overwrite_a_result_in_a_cache_directory(testbed, tmp_path)
 
 
 @mark_known_bug("K10")
-def test_data_file_that_a_script_names_is_read_as_submitted(testbed, tmp_path):
+def test_data_file_with_a_computed_path_is_read_as_submitted(testbed, tmp_path):
     (source := tmp_path / "source").mkdir()
-    (source / "cuts.txt").write_text("submitted")
-    (source / "run.sh").write_text(f"sed s/^/cut=/ {source}/cuts.txt > result")
-    script = f"until test -e {tmp_path}/edited; do sleep 0.1; done; sh run.sh"
+    (source / "cuts").write_text("submitted")
+    script = f"parent={tmp_path}; until test -e $parent/edited; do sleep 0.1; done; cat $parent/source/cuts > result"
     job_id = submit_script(testbed, script, source, output="result")
-    (source / "cuts.txt").write_text("edited")
+    (source / "cuts").write_text("edited")
     (tmp_path / "edited").touch()
     status = wait_for_job(testbed, job_id)
     content, _ = read_output(testbed, f"/outputs/demo/{job_id}/0/result")
-    check_promise(status.state != "completed" or content == b"cut=submitted", f"completed with {content!r}")
-
-
-@mark_known_bug("R6-3")
-def test_read_write_open_does_not_hide_an_edit_of_a_data_file(testbed, tmp_path):
-    (tmp_path / "cuts.txt").write_text("submitted")
-    script = f"until test -e {tmp_path}/edited; do sleep 0.1; done; sed s/^/cut=/ <> {tmp_path}/cuts.txt > result"
-    job_id = submit_script(testbed, script, tmp_path, output="result")
-    (tmp_path / "cuts.txt").write_text("edited")
-    (tmp_path / "edited").touch()
-    status = wait_for_job(testbed, job_id)
-    content, _ = read_output(testbed, f"/outputs/demo/{job_id}/0/result")
-    check_promise(status.state != "completed" or content == b"cut=submitted", f"completed with {content!r}")
+    check_promise(status.state != "completed" or content == b"submitted", f"completed with {content!r}")

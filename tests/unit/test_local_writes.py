@@ -1,6 +1,7 @@
 """A task fails exactly if it destroys another task's local file. Each worker has its own tracer, as on two machines."""
 
 import functools
+import hashlib
 import os
 import shutil
 import signal
@@ -30,7 +31,7 @@ BARRIER = "touch ready$I; until test -e ready0 -a -e ready1; do sleep 0.01; done
 class TracedJob:
     def __init__(self, root):
         self.directory, self.job_root, self.submitted_at = root / "submit", root / "jobs", time.time() - 1
-        self.workers = []
+        self.workers, self.original_digests = [], {}
         for path in (self.directory, self.job_root, root / "linked", root / "unrelated"):
             path.mkdir()
         (self.directory / "link").symlink_to(root / "linked")
@@ -49,7 +50,7 @@ class TracedJob:
             attempt=attempt,
             submitted_at=self.submitted_at,
         )
-        records = WriteRecords(self.job_root / "writes", launch)
+        records = self.records = WriteRecords(self.job_root / "writes", launch)
         tree = SubmitTree(str(self.directory), str(self.job_root))
         workers = [WorkerProcess(functools.partial(write_tracer.WriteTracer, records, tree)) for _ in indexes]
         self.workers += workers
@@ -58,7 +59,9 @@ class TracedJob:
             environment, log = {**os.environ, "I": str(index), "PYTHON": sys.executable}, str(self.job_root / "log")
             try:
                 for command in (["sh", "-ec", script, str(run_index)] for run_index in range(run_count)):
-                    request = CommandRequest(command, str(self.directory), environment, log, log, False, index)
+                    request = CommandRequest(
+                        command, str(self.directory), environment, log, log, False, index, self.original_digests
+                    )
                     if worker.run_command(request):
                         return "worker_failed"
                 collisions.TaskWrites(records, tree, index).check_contents()
@@ -180,7 +183,7 @@ def test_attempt_without_the_records_overwrites_only_its_own_files(job):
 
 
 def test_untraceable_task_fails_only_if_the_submit_directory_changes(job, monkeypatch):
-    def refuse_filter():
+    def refuse_filter(traces_reads):
         raise OSError("seccomp is unavailable")
 
     monkeypatch.setattr(write_tracer, "SystemCallListener", refuse_filter)
@@ -274,3 +277,23 @@ def test_overwrite_counts_without_its_records(job, script):
     assert job.run_attempt("echo $I > result", [1], attempt=1) == [OVERWRITTEN]
     assert job.run_attempt("echo constant > result", attempt=2) == ["", ""]
     assert sorted(os.listdir(job.directory)) == ["link", "result"]
+
+
+@pytest.mark.parametrize(
+    ("script", "is_changed_by_job"),
+    [
+        ("cat <> cuts; touch cuts", False),
+        ("exec 3<> cuts", False),
+        ("echo 1 1<> cuts", True),
+        ("sed -i s/a/b/ cuts", True),
+        ("$PYTHON -c 'import mmap; mmap.mmap(0, 1)[0] = 0' <> cuts", True),
+    ],
+)
+def test_read_write_open_does_not_hide_an_edit(job, script, is_changed_by_job):
+    (path := job.directory / "cuts").write_text("a")
+    job.original_digests = {bytes(path): hashlib.sha256(b"a").digest()}
+    editor = "until test -e ready0; do sleep 0.01; done; echo edited > cuts; touch ready1"
+    with subprocess.Popen(["timeout", "60", "sh", "-c", editor], cwd=job.directory):
+        assert job.run_attempt(f"{script}; {BARRIER}", [0]) == [""]
+    assert job.workers[0].opened_originals == {bytes(path): True}
+    assert job.records.was_changed(str(path)) == is_changed_by_job

@@ -9,7 +9,7 @@ import sys
 from typing import NamedTuple
 
 from costage.worker.mount import MOUNT_PREFIX
-from costage.worker.seccomp import SystemCall
+from costage.worker.seccomp import FLAGS_INDEXES, WRITE_FLAGS, SystemCall
 
 _AT_FDCWD = -100
 _RENAME_NOREPLACE = 1
@@ -24,6 +24,9 @@ class WriteMode(enum.Enum):
     REPLACE = enum.auto()
     REMOVE = enum.auto()
     LOCK = enum.auto()
+    READ = enum.auto()
+    MAP = enum.auto()
+    """Creates a shared, writable mapping."""
 
 
 class FileOperation(NamedTuple):
@@ -33,9 +36,6 @@ class FileOperation(NamedTuple):
     """Those of `open`. The access mode is set only if the call returns a descriptor."""
     source_path: str = ""
     """Of a rename."""
-
-
-NO_OPERATION = FileOperation("", WriteMode.UPDATE)
 
 
 def is_below(path: str, directory: str) -> bool:
@@ -117,9 +117,21 @@ def _read_path(thread_id: int, descriptor: int, address: int | None, *, follows_
 
 def _decode_open(thread_id: int, descriptor: int, address: int, flags: int) -> FileOperation:
     mode = WriteMode.REPLACE if flags & os.O_TRUNC else WriteMode.APPEND if flags & os.O_APPEND else WriteMode.UPDATE
+    mode = mode if flags & WRITE_FLAGS else WriteMode.READ
     return FileOperation(
         _read_path(thread_id, descriptor, address, follows_link=not flags & os.O_NOFOLLOW), mode, flags
     )
+
+
+def reads_other_file(call: SystemCall, names: set[bytes]) -> bool:
+    """Return whether `call` opens for reading a path whose last component is not in `names`. This resolves no path."""
+    if not (index := FLAGS_INDEXES.get(call.name)) or call.arguments[index] & WRITE_FLAGS:
+        return False
+    try:
+        path = _read_memory(call.thread_id, call.arguments[index - 1], _PATH_MAX).partition(b"\0")[0]
+    except OSError:
+        return True
+    return path.rpartition(b"/")[2] not in names
 
 
 def connects_to_container_engine(call: SystemCall) -> bool:
@@ -140,12 +152,14 @@ def decode_call(call: SystemCall) -> FileOperation:
             return _decode_open(thread_id, descriptor, address, arguments[2])
         case "openat2":
             flags = int.from_bytes(_read_memory(thread_id, arguments[2], 8), sys.byteorder)
-            return _decode_open(thread_id, descriptor, address, flags) if flags & os.O_ACCMODE else NO_OPERATION
+            return _decode_open(thread_id, descriptor, address, flags)
         case "creat":
             return _decode_open(thread_id, descriptor, address, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
         case "truncate" | "ftruncate":
             path = _read_path(thread_id, descriptor, address if call.name == "truncate" else None, follows_link=True)
             return FileOperation(path, WriteMode.UPDATE)
+        case "mmap":
+            return FileOperation(_read_path(thread_id, arguments[4], None, follows_link=True), WriteMode.MAP)
         case "flock" | "fcntl":
             flags = os.O_NONBLOCK if call.name == "flock" and arguments[1] & (fcntl.LOCK_NB | fcntl.LOCK_UN) else 0
             return FileOperation(_read_path(thread_id, descriptor, None, follows_link=True), WriteMode.LOCK, flags)

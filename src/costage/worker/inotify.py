@@ -11,7 +11,7 @@ from pathlib import Path
 from costage.model.linux import call_libc
 
 IN_MODIFY, IN_CLOSE_WRITE, IN_MOVED_TO, IN_CREATE = 0x2, 0x8, 0x80, 0x100
-IN_ACCESS, IN_CLOSE_NOWRITE, IN_ONESHOT = 0x1, 0x10, 0x80000000
+IN_ACCESS, IN_CLOSE_NOWRITE, IN_OPEN, IN_ONESHOT = 0x1, 0x10, 0x20, 0x80000000
 _IN_Q_OVERFLOW = 0x4000
 _EVENT_HEADER = struct.Struct("iI4xI")
 

@@ -21,7 +21,7 @@ from costage.worker.inotify import IN_ACCESS, IN_CLOSE_NOWRITE, IN_MODIFY, IN_ON
 from costage.worker.job_directory import Launch
 from costage.worker.linked_files import LinkedFiles
 from costage.worker.mount import MOUNT_PREFIX
-from costage.worker.named_files import NamedFiles
+from costage.worker.named_files import NamedFiles, hash_originals, names_submit_directory
 from costage.worker.neighbors import Neighbors
 from costage.worker.outputs import is_output_name
 
@@ -53,19 +53,6 @@ def _get_version(status: os.stat_result) -> tuple[int, ...]:
 def _get_content_version(status: os.stat_result) -> tuple[int, ...]:
     """A rename or a hard link keeps it."""
     return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
-
-
-def names_submit_directory(launch: Launch) -> bool:
-    """Return whether the command of a job with `--output` may have the absolute path of a copied data file."""
-    paths = [path for text in launch.command for path in (text, text.partition("=")[2], *_ABSOLUTE_PATH.findall(text))]
-    root = os.path.realpath(launch.working_directory)
-    return bool(launch.output_globs) and any(
-        os.path.isabs(path)
-        and os.path.isfile(path)
-        and Path(path).resolve().is_relative_to(root)
-        and not _is_code(Path(path))
-        for path in paths
-    )
 
 
 def _is_code(path: Path) -> bool:
@@ -270,7 +257,7 @@ class PrivateDirectory:
         # An empty file is a log, a lock or a flag.
         data = self._entries[str(copy.relative_to(self.path))].data
         if named_files and data:
-            named_files.add_file(text, data)
+            named_files.add_file(text)
         return text
 
     def translate_command(self, command: Sequence[str], named_files: NamedFiles | None = None) -> list[str]:
@@ -306,6 +293,7 @@ class PrivateDirectories:
         self._reference = launch.environment.pop(SNAPSHOT_VARIABLE, None)
         self._snapshot: DirectorySnapshot | None = None
         self._linked_files: LinkedFiles | None = None
+        self._digests: dict[bytes, bytes] | None = None
         self._unused_directories: list[PrivateDirectory] = []
         self._lock = threading.Lock()
         self._restore_lock = threading.Lock()
@@ -319,6 +307,14 @@ class PrivateDirectories:
                 directory.move_directory(path)
                 return directory
         return PrivateDirectory(path, self._snapshot, self._launch.working_directory, self._launch.command)
+
+    def hash_named_originals(self, command: Sequence[str], named_files: NamedFiles) -> dict[bytes, bytes]:
+        """Return `hash_originals` if the translated `command` may reach one. Call this after `create_directory`."""
+        with self._lock:
+            if self._digests is None and self._snapshot:
+                is_named = named_files.files or names_submit_directory(self._launch, self._snapshot, command)
+                self._digests = hash_originals(self._launch, self._snapshot) if is_named else {}
+            return self._digests or {}
 
     def check_linked_files(self) -> contextlib.AbstractContextManager[None]:
         """Enter this around a task's commands, after `create_directory`."""

@@ -22,6 +22,8 @@ class WorkerProcess:
         """Fork the reaper, so this process must have one thread."""
         own_socket, reaper_socket = socket.socketpair()
         self.peak_memory_size = 0
+        self.opened_originals: dict[bytes, bool] = {}
+        """Those of the latest command."""
         self.reaper_id = os.fork()
         if not self.reaper_id:
             try:
@@ -50,7 +52,7 @@ class WorkerProcess:
         if not line.endswith(b"\n"):
             raise ShareError("workers_lost", "the parent process of the command was killed")
         reply = msgspec.json.decode(line, type=CommandReply)
-        self.peak_memory_size = reply.peak_memory_size
+        self.peak_memory_size, self.opened_originals = reply.peak_memory_size, reply.opened_originals
         if reply.reason_code:
             raise ShareError(reply.reason_code, reply.reason)
         return reply.exit_status

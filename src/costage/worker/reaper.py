@@ -29,7 +29,7 @@ from costage.worker.mount import MOUNT_PREFIX
 from costage.worker.process_tree import kill_descendants, signal_processes
 from costage.worker.write_tracer import WriteTracer
 
-TracerFactory = Callable[[], WriteTracer]
+TracerFactory = Callable[[dict[bytes, bytes]], WriteTracer]
 
 DRAIN_TIMEOUT = 1.0
 """How long a descendant, such as `tee`, may keep writing after its command has failed."""
@@ -58,6 +58,9 @@ class CommandRequest(msgspec.Struct, frozen=True):
     stderr_path: str
     is_directory_private: bool
     task_index: int = 0
+    original_digests: dict[bytes, bytes] = {}
+    """Like `needs_tracer`, the same in all requests of a job."""
+    needs_tracer: bool = True
 
 
 class CommandReply(msgspec.Struct, frozen=True):
@@ -67,6 +70,7 @@ class CommandReply(msgspec.Struct, frozen=True):
     reason: str = ""
     peak_memory_size: int = 0
     """Of the largest process that has exited so far."""
+    opened_originals: dict[bytes, bool] = {}
 
 
 class Reaper:
@@ -79,16 +83,20 @@ class Reaper:
         signal.signal(KILL_REQUEST_SIGNAL, self._kill_descendants)
         set_parent_death_signal(KILL_REQUEST_SIGNAL)
         become_subreaper()
-        self._tracer = create_tracer() if create_tracer else None
+        self._create_tracer = create_tracer
+        self._tracer: WriteTracer | None = None
 
     def serve_requests(self, channel: BinaryIO) -> None:
         for line in channel:
             request = msgspec.json.decode(line, type=CommandRequest)
+            if self._create_tracer and request.needs_tracer and not self._tracer:
+                self._tracer = self._create_tracer(request.original_digests)
             try:
                 with self._tracer.trace_command(request.task_index) if self._tracer else contextlib.nullcontext():
                     reply = CommandReply(self._run_command(request))
                 if self._tracer and not reply.exit_status:
                     self._tracer.check_earlier_runs()
+                    reply = CommandReply(opened_originals=self._tracer.originals.take_opened_files())
             except ShareError as error:
                 reply = CommandReply(reason_code=error.reason_code, reason=str(error))
             except OSError as error:

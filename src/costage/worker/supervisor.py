@@ -36,7 +36,7 @@ from costage.worker.mount import MAX_MOUNT_RATE, UNMOUNT_TIMEOUT, Mount
 from costage.worker.named_files import NamedFiles
 from costage.worker.outputs import find_outputs, list_linked_outputs
 from costage.worker.overwrites import detect_overwrites
-from costage.worker.private_directory import PrivateDirectories, PrivateDirectory, names_submit_directory
+from costage.worker.private_directory import PrivateDirectories, PrivateDirectory
 from costage.worker.process_tree import kill_descendants
 from costage.worker.processes import ProcessSet
 from costage.worker.publication import preload_client, publish_outputs
@@ -73,8 +73,8 @@ class WorkerSupervisor:
         self._submit_tree = SubmitTree(launch.working_directory, str(directory.path.parent))
         self._write_records: WriteRecords | None = None
         create_tracer = None
-        needs_tracer = launch.task_count > 1 or launch.has_several_runs or names_submit_directory(launch)
-        if needs_tracer and launch.environment.get(TRACE_VARIABLE) != "0":
+        self._has_several_writers = launch.task_count > 1 or launch.has_several_runs
+        if (self._has_several_writers or launch.output_globs) and launch.environment.get(TRACE_VARIABLE) != "0":
             self._write_records = WriteRecords(directory.write_records_path, launch)
             create_tracer = functools.partial(WriteTracer, self._write_records, self._submit_tree)
         self._recorder = ProgressRecorder(directory.get_progress_path(rank))
@@ -341,19 +341,31 @@ class WorkerSupervisor:
             load_first_blocks(task.paths, self._rate)
         if not launch.output_globs:
             self._run_commands(
-                worker_index, task, self._expand_commands(worker_index, task, launch.command), directory, {}
+                worker_index,
+                task,
+                self._expand_commands(worker_index, task, launch.command),
+                directory,
+                {},
+                NamedFiles(),
             )
             return None
         private = self._private_directories.create_directory(self._directory.get_task_path(task.index, "work"))
-        records = self._write_records
-        named_files = NamedFiles(lambda path: not records or records.has_record(path))
-        commands = self._expand_commands(worker_index, task, private.translate_command(launch.command, named_files))
+        command = private.translate_command(launch.command, named_files := NamedFiles())
+        if self._write_records:
+            named_files.digests = self._private_directories.hash_named_originals(command, named_files)
+        commands = self._expand_commands(worker_index, task, command)
         checked_commands = detect_overwrites(commands, private.path, launch.output_globs, private.is_unchanged)
         with self._private_directories.check_linked_files(), private.record_reads(launch.output_globs):
             self._run_commands(
-                worker_index, task, checked_commands, private.path, private.translate_search_paths(self._environment)
+                worker_index,
+                task,
+                checked_commands,
+                private.path,
+                private.translate_search_paths(self._environment),
+                named_files,
             )
-        named_files.finish_task()
+        if self._write_records:
+            named_files.finish_task(self._write_records)
         private.neighbors.check_links(private.root)
         return private
 
@@ -367,7 +379,13 @@ class WorkerSupervisor:
         return expand_commands(command, task.index, mounted_paths, str(list_path), link_directory)
 
     def _run_commands(
-        self, worker_index: int, task: Share, commands: Iterable[list[str]], directory: Path, variables: dict[str, str]
+        self,
+        worker_index: int,
+        task: Share,
+        commands: Iterable[list[str]],
+        directory: Path,
+        variables: dict[str, str],
+        named_files: NamedFiles,
     ) -> None:
         list_path, incident_path = (self._directory.get_task_path(task.index, name) for name in ("files", "incidents"))
         _write_lines(list_path, task.paths)
@@ -394,7 +412,15 @@ class WorkerSupervisor:
                 if self._mounts:
                     self._mounts[worker_index].announce_task(RunStart(task.index, run_index))
             request = CommandRequest(
-                arguments, str(directory), environment, stdout_path, stderr_path, is_private, task.index
+                arguments,
+                str(directory),
+                environment,
+                stdout_path,
+                stderr_path,
+                is_private,
+                task.index,
+                named_files.digests,
+                needs_tracer=self._has_several_writers or bool(named_files.digests),
             )
             try:
                 exit_status = self._workers[worker_index].run_command(request)
@@ -405,6 +431,8 @@ class WorkerSupervisor:
                 self._check_outcome(0, incident_path)  # The mount of a stopped job may never answer.
                 self._mounts[worker_index].require_reply()
             self._check_outcome(exit_status, incident_path)
+            for path, is_submitted in self._workers[worker_index].opened_originals.items():
+                named_files.add_file(path, is_submitted)
 
     def _check_outcome(self, exit_status: int, incident_path: Path) -> None:
         """Raise unless the command read all that it asked for and succeeded."""

@@ -87,6 +87,13 @@ class WriteRecords:
     def has_record(self, path: str) -> bool:
         return os.path.exists(self._get_record_path(path))
 
+    def record_change(self, path: str) -> None:
+        Path(f"{self._get_record_path(path)}.changed").touch()
+
+    def was_changed(self, path: str) -> bool:
+        """Return whether the job has changed this original of a copied file, and not merely opened it for writing."""
+        return os.path.exists(f"{self._get_record_path(path)}.changed")
+
     def record_lock(self, path: str) -> None:
         Path(f"{self._get_record_path(path)}.locked").touch()
 

@@ -15,7 +15,14 @@ from costage.model.linux import get_cached_file_identity
 from costage.model.processes import iterate_process_tree, list_process_directory, read_named_fields
 from costage.worker.collisions import TaskWrites, get_file_status
 from costage.worker.errors import OverwriteError, ShareError
-from costage.worker.file_operations import FileOperation, WriteMode, connects_to_container_engine, decode_call
+from costage.worker.file_operations import (
+    FileOperation,
+    WriteMode,
+    connects_to_container_engine,
+    decode_call,
+    reads_other_file,
+)
+from costage.worker.original_opens import OriginalOpens
 from costage.worker.run_results import RunResults
 from costage.worker.seccomp import SystemCall, SystemCallListener
 from costage.worker.submit_tree import SubmitTree
@@ -56,8 +63,9 @@ def _iterate_moved_files(operation: FileOperation) -> Iterator[FileOperation]:
 
 
 class WriteTracer:
-    def __init__(self, records: WriteRecords, tree: SubmitTree) -> None:
-        """Call this in the thread that starts the commands."""
+    def __init__(self, records: WriteRecords, tree: SubmitTree, original_digests: dict[bytes, bytes]) -> None:
+        """Call this in the thread that starts the commands. With `original_digests`, reads are traced too."""
+        self.originals = OriginalOpens(records, original_digests)
         self._records = records
         self._tree = tree
         self._task_index = -1
@@ -77,7 +85,7 @@ class WriteTracer:
         for function in (self._receive_calls, self._watch_descriptors):
             threading.Thread(target=self._run_thread, args=[function], daemon=True).start()
         try:
-            self._listener = SystemCallListener()
+            self._listener = SystemCallListener(traces_reads=bool(original_digests))
             self._is_listening.set()
         except OSError as error:
             self._filter_error = str(error)
@@ -129,7 +137,7 @@ class WriteTracer:
         executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
         while True:
             call = self._listener.receive_call()
-            if call.thread_id == os.getpid():
+            if call.thread_id == os.getpid() or reads_other_file(call, self.originals.names):
                 self._listener.resume_call(call)
                 continue
             if event := self._execution_events.get(call.thread_id):
@@ -171,13 +179,15 @@ class WriteTracer:
         if not self._tree.may_contain(operation.path):
             return
         writes = TaskWrites(self._records, self._tree, self._task_index, call.thread_id)
+        if operation.mode in (WriteMode.READ, WriteMode.MAP):
+            return self.originals.record_operation(operation)
         if operation.mode is WriteMode.LOCK:
             return writes.record_lock(operation)
         status = get_file_status(operation.path)
         if (source := get_file_status(operation.source_path)) and stat.S_ISDIR(source.st_mode):
             for moved_file in _iterate_moved_files(operation):
                 with writes.record_operation(moved_file):
-                    pass
+                    self.originals.record_operation(moved_file)
         elif not status or stat.S_ISREG(status.st_mode) or source:
             # The periodic scan never catches up with a file that is reopened all the time.
             if (
@@ -196,6 +206,7 @@ class WriteTracer:
         version = _get_version(operation.path)
         is_truncated = operation.mode is WriteMode.REPLACE and version and version[0]
         changes_version = not version or is_truncated or operation.source_path or operation.mode is WriteMode.REMOVE
+        self.originals.record_operation(operation)
         has_continued = self._execution_events[call.thread_id] = threading.Event()
         self._listener.resume_call(call)
         deadline = time.monotonic() + _EXECUTION_TIMEOUT
