@@ -9,9 +9,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
 | K9, K3, T8-8 | Tasks or `{file}` runs overwrite a local result that [looks like no result](bug-k9-local-writes.md): it is in a cache or a temporary directory, is hidden or outside the submit directory and written under a lock, was read before the next run, or is written by a daemon such as `sshd`. The job completes. | `test_tasks_do_not_overwrite_a_result_in_a_cache_directory` |
-| K1 | A mount reaches no broker for 15 s while it holds a lock, and another mount saves the file. `close` fails with `EIO`, which a shell outside a job ignores. | |
-| R6-8 | Two mounts guard an update with `flock` on a directory. Both get the lock, and an update is lost. Reproduced. | `test_lock_on_a_directory_excludes_another_mount` |
-| R6-11 | SQLite with `synchronous=OFF` commits on the mount and stays open. After 10 s another mount gets the lock and saves, and the first commit is lost. Reproduced. | |
 
 ## Wrong answers
 
@@ -36,8 +33,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | outside 9 | Only one file is requested while a remote recall command calls every file missing, or only one of the requested files is on a pool that is down. The intact file fails until a retry; [a bad file looks the same](tape-limits.md). | `test_lost_namespace_of_a_recall_command_fails_no_lone_file` |
 | K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | `test_search_without_any_later_state_ends_on_full_disks` |
 | K54 | Open, replaced outputs exceed a quarter of a site, their reader reaches no agent for 5 minutes, or both of their sites are lost in turn. Their reads fail. | `test_open_replaced_outputs_may_exceed_a_quarter_of_a_site` |
-| R6-10 | `( flock -n 9 \|\| exit 1; ... ) 9> LOCK` fails on the mount. The lock file stays incomplete, so `flock LOCK` cannot open it. Reproduced. | |
-| R6-12 | Two mounts insert into one SQLite database at once. Some fail with `SQLITE_READONLY`. Reproduced. | |
+| R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
 
 ## Other promises

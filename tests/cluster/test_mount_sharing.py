@@ -177,6 +177,8 @@ def test_lock_outlasts_versions_and_gives_the_latest_content(run_scenario):
         ("{ echo row; cmp -s /bin/sh /missing; }", False),
         ("{ echo header; sh -c 'exit 1'; }", False),
         ("/bin/false", False),
+        ("{ { yes | (exec 2>&- >&-; head -c0); } 2>&1; }", True),
+        ("{ echo header; sh -c 'kill -PIPE $$'; }", False),
         ("sh -c 'exec 2>&1; yes | head -1'", True),
     ],
 )
@@ -187,7 +189,9 @@ def test_redirection_follows_the_status_of_a_program_that_only_inherits_it(run_s
         assert read_version(path)[1] == is_complete
 
 
-NEEDS_EXIT_STATUS = pytest.mark.xfail(not CAN_READ_EXIT_STATUS, reason="clients 5, before Linux 6.15")
+NEEDS_EXIT_STATUS = pytest.mark.xfail(
+    not CAN_READ_EXIT_STATUS, reason="clients 5, before Linux 6.15", raises=AssertionError, strict=True
+)
 FAILED_ENDINGS = [
     pytest.param(each, marks=NEEDS_EXIT_STATUS) for each in ("1 / 0", "sys.exit(3)", "raise KeyboardInterrupt")
 ]
@@ -214,6 +218,16 @@ def test_failed_program_counts_as_neither_a_condition_nor_a_lock_holder(run_scen
     def run_script(path, mounted):
         assert run_shell(script, f"{mounted}.new", tmp_path / "test").returncode == 1
         assert not read_version(f"{path}.new")[1]
+
+
+@pytest.mark.parametrize(
+    "script", ['exec > "$0"; sleep 60 2>&- & echo row', '{ sleep 60 2>&- & sh -c "echo row"; } > "$0"']
+)
+def test_killed_background_process_does_not_discard_what_a_script_wrote(run_scenario, script):
+    @run_scenario
+    def run_script(path, mounted):
+        os.kill(int(run_shell(f"exec > /dev/null; {script}; echo $! >&2", mounted).stderr), signal.SIGKILL)
+        wait_until(lambda: read_version(path) == (b"row\n", False), 30)
 
 
 def test_killed_child_does_not_fail_a_parent_that_writes_afterwards(run_scenario):

@@ -109,7 +109,7 @@ def test_write_after_a_directory_rename_under_a_lock_succeeds(testbed, mounts, t
 
 
 @mark_known_bug("R6-8")
-def test_lock_on_a_directory_excludes_another_mount(testbed, mounts):
+def test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it(testbed, mounts):
     def count_holders():
         holder_count = 0
         with contextlib.ExitStack() as stack, contextlib.suppress(BlockingIOError):

@@ -4,11 +4,15 @@ A lock's lease can expire, and other clients take no locks. The holder's change 
 conditional on that version.
 """
 
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from costage.access.mount.locks import LockTable
 from costage.access.mount.processes import get_process_id, list_ancestors
-from costage.model.paths import is_within
+from costage.model.errors import VersionConflictError
+from costage.model.paths import is_output_path, is_within
 
 
 class _SeenVersion(NamedTuple):
@@ -17,10 +21,12 @@ class _SeenVersion(NamedTuple):
     """Otherwise the output was only locked, or looked up and absent, as it is before an independent append."""
 
 
-class _Section(NamedTuple):
+@dataclass
+class _Section:
     process_ids: set[int]
     """They and their descendants hold the lock."""
-    versions: dict[str, _SeenVersion]
+    versions: dict[str, _SeenVersion] = field(default_factory=dict)
+    validated_at: float = field(default_factory=time.time)
 
 
 class CriticalSections:
@@ -32,7 +38,10 @@ class CriticalSections:
         """By the id of the locked handle."""
 
     def begin_section(self, handle_id: int, *thread_ids: int) -> None:
-        self._sections[handle_id] = _Section(set(map(get_process_id, thread_ids)), {})
+        self._sections[handle_id] = _Section(set(map(get_process_id, thread_ids)))
+
+    def add_holder(self, handle_id: int, process_id: int) -> None:
+        self._sections.setdefault(handle_id, _Section(set())).process_ids.add(process_id)
 
     def end_section(self, handle_id: int) -> None:
         self._sections.pop(handle_id, None)
@@ -42,15 +51,33 @@ class CriticalSections:
         process_ids = {get_process_id(thread_id), *list_ancestors(thread_id)} if sections else set()
         return [section for section in sections if section.process_ids & process_ids]
 
+    def list_lineage(self, thread_id: int) -> list[int]:
+        """Return the thread's process, and then its ancestors up to the outermost holder of a lock."""
+        process_ids = [get_process_id(thread_id), *list_ancestors(thread_id)]
+        holder_ids = set[int]().union(*(section.process_ids for section in self._list_sections(thread_id)))
+        while len(process_ids) > 1 and process_ids[-1] not in holder_ids:
+            process_ids.pop()
+        return process_ids
+
+    def validate_reads(self, thread_id: int, fetch_content_id: Callable[[str], int | None]) -> None:
+        """Raise if the thread's lock has lapsed, and an output that it read has changed."""
+        for section in self._list_sections(thread_id):
+            if self._locks.lease.has_lapsed_since(section.validated_at):
+                started_at = time.time()
+                for path, version in list(section.versions.items()):
+                    if version.was_read and is_output_path(path) and fetch_content_id(path) != version.content_id:
+                        raise VersionConflictError(f"{path} was read under a lock that expired, and has changed since")
+                section.validated_at = started_at
+
     def record_version(self, thread_id: int, path: str, content_id: int | None, *, was_read: bool) -> None:
         for section in self._list_sections(thread_id):
             if content_id is not None and (was_read or path not in section.versions):
                 section.versions[path] = _SeenVersion(content_id, was_read)
 
-    def find_version(self, thread_id: int, path: str, *, is_append: bool = False) -> int | None:
+    def find_version(self, thread_id: int, path: str, *, requires_read: bool = False) -> int | None:
         """Return the content id from which the thread's change of `path` may derive."""
         versions = filter(None, (section.versions.get(path) for section in self._list_sections(thread_id)))
-        return next((version.content_id for version in versions if version.was_read or not is_append), None)
+        return next((version.content_id for version in versions if version.was_read or not requires_read), None)
 
     def record_change(self, path: str, content_id: int | None) -> None:
         """Accept a version that this mount has saved. None stands for a rename or a removal."""

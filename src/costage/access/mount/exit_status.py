@@ -7,8 +7,8 @@ import select
 import signal
 import struct
 
-from costage.access.mount.processes import get_exit_status
-from costage.model.processes import read_named_fields, read_process_link
+from costage.access.mount.processes import get_exit_status, is_in_signal_mask
+from costage.model.processes import read_process_link
 
 _EXIT_TIMEOUT = 10.0
 _PIDFD_INFO = struct.Struct("=Q52xi")  # mask, exit_code
@@ -32,7 +32,7 @@ def is_python_with_default_sigint(process_id: int) -> bool:
 
 
 def _has_sigint(process_id: int, mask_name: bytes) -> bool:
-    return bool(int(read_named_fields(process_id, "status").get(mask_name, b"0"), 16) & 1 << (signal.SIGINT - 1))
+    return is_in_signal_mask(process_id, mask_name, signal.SIGINT)
 
 
 def wait_for_exit_status(process_id: int, process_descriptor: int) -> int | None:

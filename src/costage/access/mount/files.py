@@ -7,34 +7,46 @@ of a finished version: its open fails with ESTALE, and the kernel repeats it on 
 import contextlib
 import errno
 import fcntl
+import logging
 import os
 import stat
+import time
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import TypeVar
 
 from costage.access.mount import abi
 from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.channel import FuseRequest, Reply
 from costage.access.mount.critical_sections import CriticalSections
+from costage.access.mount.directory_locks import DirectoryLocks
 from costage.access.mount.locks import LockTable, decode_lock
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache, PageCacheSink
-from costage.access.mount.processes import list_sticky_input_sizes
+from costage.access.mount.processes import get_process_id, list_sticky_input_sizes
+from costage.access.mount.refused_updates import RefusedUpdates
 from costage.access.mount.spool import OutputSpool
 from costage.access.mount.tree import Tree, require_output_path
+from costage.client.read.context import expects_completion
 from costage.client.read.file import InputFile, open_input
 from costage.client.reservation_monitor import get_monitor, refuse_read
-from costage.client.session import REFUSAL_ERRORS, Session
+from costage.client.session import REFUSAL_ERRORS, Session, current_caller_check
 from costage.client.worker_share import WorkerId, current_worker, get_task_index, get_worker_id
-from costage.model.errors import CostageError, PathNotFoundError
+from costage.model.errors import ConflictError, CostageError, PathNotFoundError, VersionConflictError
 from costage.model.paths import is_output_path
 from costage.model.processes import get_program_name
 from costage.model.records import Output
 from costage.protocol.checkpoints import ignore_reads
 from costage.protocol.incidents import record_incident
 from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
-from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
+from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry, build_incomplete_error
 
+_ResultT = TypeVar("_ResultT")
 _REQUESTER_HANDLE_ID = 0
+_COMPLETION_TIMEOUT = 30.0
+_COMPLETION_POLL_INTERVAL = 0.1
+
+_logger = logging.getLogger(__name__)
 
 
 def _may_only_read(flags: int) -> bool:
@@ -46,13 +58,15 @@ def _may_only_read(flags: int) -> bool:
 class _Handle:
     node: Node
     source: InputFile | None
-    """None if the node had a spool when it was opened."""
+    """None if the node had a spool when it was opened, or was opened as a lock file."""
     is_writable: bool
     is_direct: bool
     worker_id: WorkerId | int
     opener_id: int
     spool: OutputSpool | None = None
     """Set once the handle counts as one of its writers."""
+    is_updater: bool = False
+    """It was opened to read, and to write in place."""
     has_read: bool = False
     has_locked: bool = False
     is_stale: bool = False
@@ -74,8 +88,10 @@ class OpenFiles:
         self._nodes = nodes
         self._tree = tree
         self._handles: dict[int, _Handle] = {}
-        self._locks = LockTable(session, tree.is_job_input)
+        self._locks = LockTable(session, tree.is_job_input, self._save_unlocked_update)
         self.sections = CriticalSections(self._locks)
+        self.directory_locks = DirectoryLocks(self._locks, self.sections)
+        self._refused_updates = RefusedUpdates(session, self._locks, self.sections)
         self._exclusive_task_indexes: dict[str, int | None] = {}
         """By an output's path, the task that last had an exclusive lock on it."""
         self._unflushed_nodes: dict[int, Node] = {}
@@ -101,6 +117,7 @@ class OpenFiles:
         is_direct = self.cache_policy.should_bypass_cache(request.thread_id, is_reserved=bool(self._monitor.rate))
         is_direct |= bool(flags & os.O_DIRECT) and self.cache_policy.can_map_direct_files
         handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id, request.thread_id)
+        handle.is_updater = flags & (os.O_ACCMODE | os.O_APPEND) == os.O_RDWR
         with node.lock:
             node.handle_count += 1
         try:
@@ -108,6 +125,9 @@ class OpenFiles:
                 self._open_for_writing(request, handle, flags)
                 self._unflushed_nodes[request.id] = node
                 self._record_copy(request.thread_id, node)
+            elif self._is_lock_file(request.thread_id, node):
+                is_direct = True  # The kernel would answer a read of an empty file itself.
+                self._stale_paths.pop(request.thread_id, None)
             else:
                 if node.spool:
                     self._check_spool(request.thread_id, node, node.spool)
@@ -132,6 +152,66 @@ class OpenFiles:
         cache_flags = abi.FOPEN_DIRECT_IO * is_direct | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
         return [abi.OPEN_OUT.pack(request.id, cache_flags | abi.FOPEN_NOFLUSH * (not is_writable))]
 
+    def _is_lock_file(self, thread_id: int, node: Node) -> bool:
+        """`flock` reads nothing, and a shell leaves its `9> LOCK` incomplete while it runs and after a failure."""
+        has_content = node.is_complete and node.get_size() > 0
+        may_skip_source = is_output_path(node.path) and not (has_content or node.spool)
+        return may_skip_source and get_program_name(thread_id) == "flock"
+
+    def _open_when_complete(self, path: str, open_version: Callable[[], _ResultT]) -> _ResultT:
+        """Programs open a file before they lock it, and so find it between another holder's `fsync` and `close`."""
+        deadline = time.monotonic() + _COMPLETION_TIMEOUT
+        while True:
+            token = expects_completion.set(True)
+            try:
+                return open_version()
+            except ConflictError as error:
+                if error.args != build_incomplete_error(path).args:
+                    raise
+                if not self._wait_for_completion(path, deadline):
+                    refuse_read(self._session, path, error)
+            finally:
+                expects_completion.reset(token)
+
+    def _wait_for_completion(self, path: str, deadline: float) -> bool:
+        previous_id = None
+        while time.monotonic() < deadline:
+            is_being_updated = self._locks.is_being_updated(path)
+            if (entry := self._tree.fetch_entry(path)).is_complete:
+                return True
+            if not is_being_updated and entry.content_id == previous_id:
+                break
+            previous_id = entry.content_id
+            current_caller_check.get()(False)
+            time.sleep(_COMPLETION_POLL_INTERVAL * is_being_updated)
+        return False
+
+    def _open_input(self, path: str) -> InputFile:
+        return self._open_when_complete(path, lambda: open_input(self._session, path))
+
+    def find_seen_version(self, thread_id: int, path: str, *, requires_read: bool = False) -> int | None:
+        """Return the content id on which the thread's change of `path` is conditional, because it holds a lock."""
+        try:
+            self.sections.validate_reads(thread_id, self._tree.fetch_content_id)
+        except VersionConflictError as error:
+            self._session.fail_task(f"cannot change {path}: {error}")
+            raise
+        return self.sections.find_version(thread_id, path, requires_read=requires_read)
+
+    def find_locked_node(self, thread_id: int, entry: Entry) -> Node | None:
+        """Return the node that the thread's lock has moved to `entry`. SQLite takes another inode for a moved file."""
+        for lock in self._locks.list_record_locks(entry.path):
+            node = lock.node
+            is_usable = node.has_writers and not (node.is_unlinked or node.is_discarded)
+            if is_usable and lock.process_id == get_process_id(thread_id):
+                if node.is_being_written:
+                    return node
+                if node.get_base_id() == entry.content_id:
+                    node.entry = entry
+                    self._nodes.restore_node(node)
+                    return node
+        return None
+
     def _record_copy(self, thread_id: int, node: Node) -> None:
         """Note that a writer of `node` is reading an incomplete output. `cp` and `cat` give no other sign of a copy."""
         source = self._handles.get(self._incomplete_sources.get(thread_id, 0))
@@ -145,10 +225,7 @@ class OpenFiles:
             return
         is_stale = node.is_outdated or spool.has_diverged
         if not is_stale and node.is_being_written and (base_id := spool.get_append_base()) is not None:
-            try:
-                content_id = self._tree.fetch_entry(node.path).content_id
-            except PathNotFoundError:
-                content_id = ABSENT_CONTENT_ID
+            content_id = self._tree.fetch_content_id(node.path)
             is_stale = content_id != base_id and not spool.has_saved_version(content_id)
         if is_stale and not node.is_unlinked:
             self._nodes.supersede_node(node, keep_inode_number=False)
@@ -172,7 +249,7 @@ class OpenFiles:
             return None
         del self._stale_paths[thread_id]
         while not (entry := self._tree.fetch_entry(path)).is_directory:
-            source = open_input(self._session, path)
+            source = self._open_input(path)
             if source.content_id == entry.content_id:
                 # The revalidation of a cached name is followed by a second lookup.
                 self._reopened_sources[thread_id], self._stale_paths[thread_id] = source, path
@@ -182,7 +259,7 @@ class OpenFiles:
 
     def _open_source(self, node: Node) -> InputFile:
         try:
-            source = open_input(self._session, node.path)
+            source = self._open_input(node.path)
             if source.content_id == node.entry.content_id:
                 self._tree.recall_next_files(node.path)
                 return source
@@ -206,8 +283,8 @@ class OpenFiles:
                     # Editors and SQLite check that the file which they update in place is the one that they examined.
                     self._nodes.supersede_node(node, keep_inode_number=not flags & (os.O_TRUNC | os.O_APPEND))
                     raise OSError(errno.ESTALE, f"the inode of {path} belongs to its readers")
+                seen_id = self.find_seen_version(request.thread_id, path, requires_read=bool(flags & os.O_APPEND))
                 spool = node.spool or self._create_spool(node, flags, is_final=is_final)
-                seen_id = self.sections.find_version(request.thread_id, path, is_append=bool(flags & os.O_APPEND))
                 if seen_id is not None:
                     spool.require_base(seen_id, node.entry.content_id or ABSENT_CONTENT_ID)
                 if flags & os.O_TRUNC:
@@ -249,8 +326,9 @@ class OpenFiles:
         if flags & os.O_CREAT and not node.entry.checksum:
             spool.create_content()
             spool.is_lock_file = not flags & os.O_ACCMODE
+            spool.is_created_by_append = bool(flags & os.O_APPEND)
         elif not flags & os.O_TRUNC and (flags & os.O_APPEND or is_final):
-            spool.load_latest_content(is_append=bool(flags & os.O_APPEND))
+            self._open_when_complete(node.path, lambda: spool.load_latest_content(is_append=bool(flags & os.O_APPEND)))
         elif (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:
             try:
                 with ignore_reads(), self._open_source(node) as source:
@@ -274,8 +352,10 @@ class OpenFiles:
             raise OSError(errno.ESTALE, f"{node.path} changed between its open and its lock")
         if spool := node.spool:
             return [spool.read_data(offset, length)]
-        source = node.locked_source or handle.source
-        assert source is not None
+        if (source := node.locked_source or handle.source) is None:
+            if node.is_complete and not node.entry.size:
+                return []
+            refuse_read(self._session, node.path, build_incomplete_error(node.path))
         self.cache_policy.record_read(request.thread_id, handle.is_direct, offset, length, node.entry.size)
         current_worker.set(handle.worker_id)
         return source.pread_chunks(offset, length)
@@ -335,8 +415,12 @@ class OpenFiles:
 
     def fsync_file(self, request: FuseRequest) -> Reply:
         # fsync(2) covers the writes of all descriptors, also when it is called on a read-only one.
-        if spool := self._nodes.get_node(request.node_id).spool:
-            spool.save_checkpoint()
+        if spool := (node := self._nodes.get_node(request.node_id)).spool:
+            try:
+                spool.save_checkpoint()
+            except VersionConflictError:
+                self._refused_updates.report_conflict(node, spool, request.thread_id)
+                raise
         return []
 
     def flush_file(self, request: FuseRequest) -> Reply:
@@ -349,10 +433,23 @@ class OpenFiles:
         except CostageError as error:
             # Shells ignore the result of `close`, and an exiting process cannot receive it.
             record_incident("output_failed", str(error), get_task_index(self._handles[handle_id].worker_id))
+            if spool and isinstance(error, VersionConflictError):
+                self._refused_updates.report_conflict(self._handles[handle_id].node, spool, request.thread_id)
             raise
         finally:
             self._locks.release_locks(self._nodes.get_node(request.node_id), owner_id=owner_id)
         return []
+
+    def _save_unlocked_update(self, node: Node) -> bool:
+        if spool := node.spool:
+            try:
+                spool.save_checkpoint()
+            except (CostageError, OSError) as error:  # The `close` repeats the save.
+                _logger.error("costage: %s", error)
+                if not isinstance(error, VersionConflictError):
+                    return False
+                self._refused_updates.report_conflict(node, spool)
+        return True
 
     def get_lock(self, request: FuseRequest) -> Reply:
         if lock := self._locks.find_conflict(decode_lock(request, self._nodes.get_node(request.node_id))):
@@ -365,14 +462,19 @@ class OpenFiles:
             node.spool.was_locked = True
         was_exclusive = self._locks.has_exclusive_lock(lock.handle_id)
         latest_id = self._locks.set_lock(lock, is_blocking=request.opcode == abi.Opcode.SETLKW)
-        if lock.lock_type == fcntl.F_UNLCK or not is_output_path(node.path):
+        if lock.lock_type == fcntl.F_UNLCK:
             return []
         handle = self._handles[lock.handle_id]
         handle.has_locked = True
         follows_other_task = self._exclusive_task_indexes.get(node.path, node.task_index) != node.task_index
         is_replaced = latest_id not in (None, node.get_base_id())
-        if (is_replaced or follows_other_task or not self._nodes.is_current(node)) and not node.is_unlinked:
-            self._refresh_content(handle)
+        may_be_stale = is_replaced or follows_other_task or not self._nodes.is_current(node)
+        if may_be_stale and is_output_path(node.path) and not node.is_unlinked:
+            try:
+                self._refresh_content(handle, is_replaced=is_replaced, may_retry=request.opcode == abi.Opcode.SETLK)
+            except Exception:
+                self._locks.set_lock(lock._replace(lock_type=fcntl.F_UNLCK), is_blocking=False)
+                raise
         if lock.lock_type == fcntl.F_WRLCK:
             self._exclusive_task_indexes[node.path] = node.task_index
             if not was_exclusive:
@@ -380,12 +482,16 @@ class OpenFiles:
                 self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=False)
         return []
 
-    def _refresh_content(self, handle: _Handle) -> None:
+    def _refresh_content(self, handle: _Handle, *, is_replaced: bool, may_retry: bool) -> None:
         """Move the handle's node to the latest content, unless that changes it under a reader that uses no lock."""
         handles = self._list_handles(node := handle.node)
         is_pinned = any(each.has_read and not each.has_locked for each in handles)
         if spools := [each.spool for each in handles if each.spool]:
             if not spools[0].reload_unchanged_content(is_pinned=is_pinned):
+                if is_replaced and handle.is_updater and spools[0].is_base_replaced(self._tree.fetch_content_id):
+                    # Another SQLite connection pins the content between its read of the header and its first lock.
+                    error_number = errno.EAGAIN if is_pinned and may_retry else errno.ESTALE
+                    raise OSError(error_number, f"{node.path} changed between its open and its lock")
                 return
         else:
             handle.is_stale = not self._refresh_readers(node, is_pinned=is_pinned)

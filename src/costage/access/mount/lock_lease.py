@@ -5,11 +5,12 @@ import itertools
 import logging
 import secrets
 import threading
+import time
 from collections.abc import Callable, Iterator
 
 from costage.client.session import BROKER_ATTEMPT_TIMEOUT, Session, current_caller_check
 from costage.model.errors import CostageError, UnavailableError
-from costage.protocol.locks import LOCK_RENEWAL_INTERVAL, LockReply, PathLock
+from costage.protocol.locks import LOCK_LEASE_DURATION, LOCK_RENEWAL_INTERVAL, LockReply, PathLock
 from costage.protocol.user_api import UpdateLocks
 
 INTERRUPT_POLL_INTERVAL = 0.05
@@ -30,6 +31,8 @@ class LockLease:
         self._needs_renewal = threading.Event()
         self._may_have_locks = False
         self._lost_paths: tuple[str, ...] = ()
+        self._expires_at = self._lapse_ended_at = 0.0
+        """Wall-clock times, because the monotonic clock stops while the machine is suspended."""
         threading.Thread(target=self._renew_forever, name="costage-locks", daemon=True).start()
 
     @contextlib.contextmanager
@@ -48,7 +51,7 @@ class LockLease:
         request = UpdateLocks(
             self._mount_id, next(self._sequences), held_locks, blocked_locks, requested_lock, is_query
         )
-        self._may_have_locks = True
+        had_locks, self._may_have_locks, sent_at = self._may_have_locks, True, time.time()
         try:
             reply = self._session.call(request, timeout=_CALL_TIMEOUT)
         except UnavailableError as error:
@@ -57,9 +60,16 @@ class LockLease:
             return LockReply()
         for path in set(reply.lost_paths).difference(self._lost_paths):
             _logger.error("costage: the lease of the lock on %s has expired, and another mount has acquired it", path)
+        if reply.lost_paths or (had_locks and time.time() > self._expires_at):
+            self._lapse_ended_at = time.time()
+        self._expires_at = sent_at + LOCK_LEASE_DURATION
         self._may_have_locks = bool(held_locks or blocked_locks or reply.is_granted)
         self._lost_paths = reply.lost_paths
         return reply
+
+    def has_lapsed_since(self, start_time: float) -> bool:
+        """Return whether another mount may have held one of this mount's locks after the wall-clock `start_time`."""
+        return (self._may_have_locks and time.time() > self._expires_at) or self._lapse_ended_at > start_time
 
     def request_renewal(self) -> None:
         if self._may_have_locks:

@@ -24,7 +24,8 @@ _RELEASE_TIMEOUT = 0.5
 """`close` returns before its RELEASE is handled, so a non-blocking request waits this long for a conflict to end."""
 _MAX_RETRY_DELAY = 1.0
 _CLOSE_TIMEOUT = 10.0
-"""Programs unlock a file before the `close` that saves their update. Other mounts stay excluded for up to this long."""
+"""Programs unlock a file before the `close` that saves their update. After this long, the mount saves it itself."""
+_MAX_OFFSET = 2**63 - 1
 
 
 class FileLock(NamedTuple):
@@ -62,35 +63,78 @@ def _build_deadlock_error(lock: FileLock) -> OSError:
 class LockTable:
     """Thread-safe."""
 
-    def __init__(self, session: Session, is_job_input: Callable[[str], bool]) -> None:
+    def __init__(
+        self, session: Session, is_job_input: Callable[[str], bool], save_update: Callable[[Node], bool]
+    ) -> None:
+        """`save_update` returns False if the node's save has failed, and may still succeed."""
+        self._save_update = save_update
         self._is_job_input = is_job_input
         self._has_changed = threading.Condition()
         self._locks: list[FileLock] = []
         self._blocked_locks: list[FileLock] = []
         """The blocking `fcntl` requests that wait. Linux detects no deadlock between `flock` locks either."""
         self._close_deadlines: dict[FileLock, float] = {}
-        """The released locks with an unsaved update."""
-        self._lease = LockLease(session, self._list_leased_locks)
+        """The released locks with an unsaved update. They still exclude those who cannot see it."""
+        self._monitored_nodes: set[Node] = set()
+        self.lease = LockLease(session, self._list_leased_locks)
 
     def _needs_lease(self, lock: FileLock) -> bool:
         """Nobody can change an archive file or a job's input, so their readers need not wait out an outage."""
-        return is_output_path(lock.node.path) and not (lock.node.is_unlinked or self._is_job_input(lock.node.path))
+        node = lock.node
+        is_mutable = is_output_path(node.path) and not self._is_job_input(node.path)
+        return not node.is_unlinked and (is_mutable or node.entry.is_directory or lock.lock_type == fcntl.F_WRLCK)
+
+    def _list_retained_locks(self) -> list[FileLock]:
+        self._close_deadlines = {
+            lock: each for lock, each in self._close_deadlines.items() if lock.has_unsaved_update()
+        }
+        return list(self._close_deadlines)
+
+    def _retain_lock(self, lock: FileLock) -> None:
+        self._close_deadlines[lock] = time.monotonic() + _CLOSE_TIMEOUT
+        if spool := lock.node.spool:
+            spool.record_unlock()
+        if lock.node not in self._monitored_nodes:
+            self._monitored_nodes.add(lock.node)
+            threading.Thread(target=self._release_after_save, args=[lock.node], daemon=True).start()
+
+    def _release_after_save(self, node: Node) -> None:
+        while True:
+            with self._has_changed:
+                locks = [lock for lock in self._list_retained_locks() if lock.node is node]
+                if not locks:
+                    self._monitored_nodes.remove(node)
+                    return self.lease.request_renewal()
+                deadline = max(self._close_deadlines[lock] for lock in locks)
+                is_locked = any(lock.node is node and lock.lock_type == fcntl.F_WRLCK for lock in self._locks)
+            if is_locked or time.monotonic() < deadline:
+                time.sleep(_MAX_RETRY_DELAY)
+                continue
+            if not self._save_update(node):
+                time.sleep(_CLOSE_TIMEOUT)
+                continue
+            with self._has_changed:
+                for lock in locks:
+                    if self._close_deadlines.get(lock, math.inf) <= deadline:
+                        del self._close_deadlines[lock]
 
     def _list_leased_locks(self) -> tuple[list[PathLock], list[PathLock]]:
         with self._has_changed:
-            self._close_deadlines = {
-                lock: deadline
-                for lock, deadline in self._close_deadlines.items()
-                if time.monotonic() < deadline and lock.has_unsaved_update()
-            }
             held_locks, blocked_locks = (
                 [lock.build_path_lock() for lock in locks if self._needs_lease(lock)]
-                for locks in ([*self._locks, *self._close_deadlines], self._blocked_locks)
+                for locks in ([*self._locks, *self._list_retained_locks()], self._blocked_locks)
             )
             return held_locks, blocked_locks
 
     def _iterate_conflicts(self, lock: FileLock) -> Iterator[FileLock]:
-        for other in self._locks if lock.lock_type != fcntl.F_UNLCK else ():
+        # A reader of the same task moves to the spool that has the update.
+        retained_locks = [
+            other
+            for other in self._list_retained_locks()
+            if other.node.spool is not lock.node.spool
+            and (lock.node.has_writers or other.node.task_index != lock.node.task_index)
+        ]
+        for other in self._locks + retained_locks if lock.lock_type != fcntl.F_UNLCK else ():
             is_exclusive = fcntl.F_WRLCK in (lock.lock_type, other.lock_type)
             if is_exclusive and other.owner_id != lock.owner_id and other.overlaps(lock):
                 yield other
@@ -101,8 +145,8 @@ class LockTable:
             if (conflict := next(self._iterate_conflicts(lock), None)) or not self._needs_lease(lock):
                 return conflict
         while True:
-            with self._lease.serialize_requests():
-                reply = self._lease.send_update(lock.build_path_lock(), is_query=True)
+            with self.lease.serialize_requests():
+                reply = self.lease.send_update(lock.build_path_lock(), is_query=True)
             if reply.is_granted:
                 return None
             if other := reply.conflict:
@@ -112,6 +156,20 @@ class LockTable:
                 )
             current_caller_check.get()(False)
             time.sleep(_MAX_RETRY_DELAY)
+
+    def is_being_updated(self, path: str) -> bool:
+        """Return whether the holder of a lock, on any mount, may be about to complete `path`."""
+        with self._has_changed:
+            locks = self._locks + self._list_retained_locks()
+            if any(lock.node.path == path and lock.has_unsaved_update() for lock in locks):
+                return True
+        with self.lease.serialize_requests():
+            queries = (PathLock(path, 0, 0, _MAX_OFFSET, False, is_flock) for is_flock in (False, True))
+            return any(self.lease.send_update(query, is_query=True).conflict for query in queries)
+
+    def list_record_locks(self, path: str) -> list[FileLock]:
+        with self._has_changed:
+            return [each for each in self._locks if each.node.path == path and not each.is_flock]
 
     def has_lock(self, handle_id: int) -> bool:
         with self._has_changed:
@@ -131,7 +189,7 @@ class LockTable:
         blocker_ids = (other.owner_id for other in self._iterate_conflicts(lock))
         return has_wait_cycle(lock.owner_id, blocker_ids, list_blocker_ids)
 
-    def set_lock(self, lock: FileLock, *, is_blocking: bool) -> int | None:
+    def set_lock(self, lock: FileLock, *, is_blocking: bool, timeout: float = _RELEASE_TIMEOUT) -> int | None:
         """Return the content id that the path had when the broker granted the lock, if any."""
         with contextlib.ExitStack() as stack:
             with self._has_changed:
@@ -143,21 +201,23 @@ class LockTable:
                         raise _build_deadlock_error(lock)
                     self._blocked_locks.append(lock)
                     stack.callback(self._remove_blocked_lock, lock)
-            return None if lock.lock_type == fcntl.F_UNLCK else self._acquire_lock(lock, is_blocking=is_blocking)
+            if lock.lock_type == fcntl.F_UNLCK:
+                return None
+            return self._acquire_lock(lock, math.inf if is_blocking else timeout)
 
     def _remove_blocked_lock(self, lock: FileLock) -> None:
         with self._has_changed:
             self._blocked_locks.remove(lock)
             if lock not in self._locks:
-                self._lease.request_renewal()
+                self.lease.request_renewal()
 
-    def _acquire_lock(self, lock: FileLock, *, is_blocking: bool) -> int | None:
+    def _acquire_lock(self, lock: FileLock, timeout: float) -> int | None:
         started_at, deadline = time.monotonic(), math.inf
         while not (reply := self._try_lock(lock)).is_granted:
             if reply.is_deadlock:
                 raise _build_deadlock_error(lock)
             now = time.monotonic()
-            if reply.conflict and not is_blocking and now > (deadline := min(deadline, now + _RELEASE_TIMEOUT)):
+            if reply.conflict and now > (deadline := min(deadline, now + timeout)):
                 raise OSError(errno.EAGAIN, f"another process has locked {lock.node.path}")
             current_caller_check.get()(False)
             with self._has_changed:
@@ -171,8 +231,8 @@ class LockTable:
             with self._has_changed:
                 conflict = next(self._iterate_conflicts(lock), None)
             if not conflict and self._needs_lease(lock):
-                stack.enter_context(self._lease.serialize_requests())
-                reply = self._lease.send_update(lock.build_path_lock())
+                stack.enter_context(self.lease.serialize_requests())
+                reply = self.lease.send_update(lock.build_path_lock())
             with self._has_changed:
                 if conflict := conflict or next(self._iterate_conflicts(lock), None):
                     return LockReply(conflict=conflict.build_path_lock())
@@ -188,7 +248,7 @@ class LockTable:
                 if lock.handle_id == handle_id or lock.owner_id == owner_id:
                     self._remove_range(lock)
             if any(each.node is node for each in self._close_deadlines):
-                self._lease.request_renewal()
+                self.lease.request_renewal()
 
     def _remove_range(self, lock: FileLock) -> None:
         remaining_locks = []
@@ -197,8 +257,8 @@ class LockTable:
                 remaining_locks.append(other._replace(last_offset=lock.first_offset - 1))
                 remaining_locks.append(other._replace(first_offset=lock.last_offset + 1))
                 if other.has_unsaved_update() and self._needs_lease(other):
-                    self._close_deadlines[other] = time.monotonic() + _CLOSE_TIMEOUT
-                self._lease.request_renewal()
+                    self._retain_lock(other)
+                self.lease.request_renewal()
             else:
                 remaining_locks.append(other)
         self._locks = [each for each in remaining_locks if each.first_offset <= each.last_offset]

@@ -196,6 +196,12 @@ class NodeTable:
             node.lookup_count += 1
             return node
 
+    def repeat_lookup(self, node: Node) -> Node:
+        """Return `node`, which is open, for a reply that the kernel will count."""
+        with self._lock:
+            node.lookup_count += 1
+            return node
+
     def _add_node(self, entry: Entry) -> Node:
         is_shared = entry.is_directory or not is_output_path(entry.path)
         node = Node(next(self._ids), entry, None if is_shared else _get_caller_index())

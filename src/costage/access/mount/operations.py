@@ -27,7 +27,7 @@ from costage.client.read.file import announce_files
 from costage.client.reservation_monitor import get_monitor
 from costage.model.errors import ConflictError, PathNotFoundError
 from costage.model.linux import get_cached_file_identity
-from costage.model.paths import OUTPUT_ROOT, normalize_path
+from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
 from costage.model.processes import get_program_name
 from costage.protocol.rpc_base import GetIdentity
 from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
@@ -76,6 +76,7 @@ def serve_mount(
     with open_device(directory) as descriptor:
         page_cache.start()
         files.device_id, files.device_descriptor = get_cached_file_identity(directory)[0], descriptor
+        files.directory_locks.device_id = files.device_id
         handlers = Callers(shares, monitor, page_cache.requester_id).wrap_handlers(operations.handlers)
         channel = FuseChannel(descriptor, handlers, operations.undo_open, page_cache.requester_id, monitor.is_revoked)
         channel.serve_requests()
@@ -123,6 +124,7 @@ class _Operations:
 
     def undo_open(self, request: FuseRequest) -> None:
         self._files.close_handle(request.id)
+        self._files.directory_locks.record_release(request.id)
 
     def _negotiate_features(self, request: FuseRequest) -> Reply:
         max_readahead, features = abi.INIT_IN.unpack_from(bytes(request.body).ljust(abi.INIT_IN.size, b"\0"))
@@ -149,9 +151,13 @@ class _Operations:
         path, fetched_at = self._get_child_path(request), time.monotonic()
         if request.thread_id == self._page_cache.requester_id and (node := self._nodes.find_node(path)):
             return [self._encode_entry(self._nodes.record_lookup(node.entry, node.confirmed_at))]
+        if is_output_path(path) and not self._tree.is_job_input(path):
+            self._files.directory_locks.acquire_leases(request.thread_id)
         try:
-            entry = self._files.reopen_stale_path(request.thread_id, path)
-            entry = entry or self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
+            if not (entry := self._files.reopen_stale_path(request.thread_id, path)):
+                entry = self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
+                if node := self._files.find_locked_node(request.thread_id, entry):
+                    return [self._encode_entry(self._nodes.repeat_lookup(node))]
         except PathNotFoundError:
             self._files.sections.record_version(request.thread_id, path, ABSENT_CONTENT_ID, was_read=False)
             raise
@@ -201,13 +207,16 @@ class _Operations:
         return [value if size_limit else abi.SIZE_OUT.pack(len(value))]
 
     def _open_directory(self, request: FuseRequest) -> Reply:
-        self._tree.refuse_placeholder(self._nodes.get_node(request.node_id).path)
+        self._tree.refuse_placeholder((node := self._nodes.get_node(request.node_id)).path)
+        self._files.directory_locks.record_open(request.id, node, request.thread_id)
         return [abi.OPEN_OUT.pack(request.id, 0)]
 
     def _read_directory(self, request: FuseRequest) -> Reply:
         handle_id, first_index, remaining_size = abi.TRANSFER_IN.unpack_from(request.body)
         directory = self._nodes.get_node(request.node_id)
         if first_index == 0 or handle_id not in self._listings:
+            if is_output_path(directory.path):
+                self._files.directory_locks.acquire_leases(request.thread_id)
             is_listing_program = (program := get_program_name(request.thread_id)) in _LISTING_PROGRAMS
             allow_incomplete = is_listing_program or program == "rm"
             fetched_at = time.monotonic()
@@ -234,7 +243,8 @@ class _Operations:
         return [b"".join(records)]
 
     def _release_directory(self, request: FuseRequest) -> Reply:
-        self._listings.pop(abi.UINT64_IN.unpack_from(request.body)[0], None)
+        self._listings.pop(handle_id := abi.UINT64_IN.unpack_from(request.body)[0], None)
+        self._files.directory_locks.record_release(handle_id)
         return []
 
     def _make_directory(self, request: FuseRequest) -> Reply:
@@ -246,7 +256,8 @@ class _Operations:
         return []
 
     def _remove_file(self, request: FuseRequest) -> Reply:
-        self._tree.remove_file(path := self._get_child_path(request))
+        path = self._get_child_path(request)
+        self._tree.remove_file(path, self._files.find_seen_version(request.thread_id, path, requires_read=True))
         self._files.sections.record_change(path, None)
         return []
 
@@ -257,7 +268,7 @@ class _Operations:
             raise OSError(errno.EINVAL, f"unsupported rename flags {flags:#x}")
         name, new_name = _decode_names(request.body[header.size :])
         paths = self._join_path(request.node_id, name), self._join_path(new_directory_id, new_name)
-        target_id = self._files.sections.find_version(request.thread_id, paths[1])
+        target_id = self._files.find_seen_version(request.thread_id, paths[1])
         self._tree.rename_path(*paths, overwrite=not flags, expected_target_id=target_id)
         for path in paths:
             self._files.sections.record_change(path, None)

@@ -14,6 +14,7 @@ from costage.model.processes import (
     iterate_process_tree,
     list_process_directory,
     read_named_fields,
+    read_process_link,
     read_stat_fields,
 )
 
@@ -21,6 +22,7 @@ _PF_EXITING = 4
 _TERMINATION_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
 _TERMINATION_MASK = sum(1 << (number - 1) for number in _TERMINATION_SIGNALS)
 _SCAN_LOCK_TIMEOUT = 2.0
+_SHELLS = ("sh", "bash", "dash", "ash", "busybox", "zsh", "ksh", "ksh93", "mksh", "csh", "tcsh", "fish")
 
 _scan_lock = threading.Lock()
 
@@ -29,12 +31,20 @@ def get_process_id(thread_id: int) -> int:
     return int(read_named_fields(thread_id, "status").get(b"Tgid", thread_id))
 
 
+def is_shell(process_id: int) -> bool:
+    return os.path.basename(read_process_link(process_id, "exe")) in _SHELLS
+
+
 def has_termination_signal(thread_id: int, *, include_caught: bool) -> bool:
     """Return whether a signal that asks the thread to stop is pending. Most fatal ones are turned into SIGKILL."""
     status = read_named_fields(thread_id, "status")
     own, shared, blocked = (int(status.get(name, b"0"), 16) for name in (b"SigPnd", b"ShdPnd", b"SigBlk"))
     caught = 0 if include_caught else int(status.get(b"SigCgt", b"0"), 16)
     return bool((own | shared) & ~blocked & ~caught & _TERMINATION_MASK)
+
+
+def is_in_signal_mask(process_id: int, mask_name: bytes, signal_number: int) -> bool:
+    return bool(int(read_named_fields(process_id, "status").get(mask_name, b"0"), 16) & 1 << (signal_number - 1))
 
 
 def get_exit_status(thread_id: int) -> int | None:

@@ -1,11 +1,13 @@
 """The local copy of an output that is open for writing on the mount."""
 
+import copy
 import errno
 import logging
 import os
 import shutil
 import tempfile
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -51,9 +53,13 @@ class OutputSpool:
         self.is_unlinked = self.was_locked = False
         self.is_lock_file = False
         """It was created without write access, as `flock` does."""
+        self.is_created_by_append = False
         self.has_checkpoint = False
         """The version that this spool last saved is incomplete."""
-        self.has_author_seen_sticky_bit = False
+        self.has_author_seen_sticky_bit = self.is_conflict_reported = False
+        self.has_unlocked_changes = False
+        """A lock was released after changes that are not saved yet."""
+        self.created_at = time.time()
         self.incomplete_source_sizes: set[int] = set()
         """The sizes of the incomplete files that a writer was reading. Content of such a size counts as a copy."""
         self._is_marked_incomplete = False
@@ -91,6 +97,24 @@ class OutputSpool:
     def is_update(self) -> bool:
         """Whether another writer's save would make that of this content fail."""
         return self.get_base_id() is not None and not self._uploader.is_append_only
+
+    @property
+    def is_guarded_by_lock(self) -> bool:
+        return self._is_locked_update or self.was_locked
+
+    @property
+    def is_supervised(self) -> bool:
+        """Whether a failed save or a failed writer fails a job."""
+        return self._session.job_id is not None or INCIDENT_FILE_VARIABLE in os.environ
+
+    def record_unlock(self) -> None:
+        self.has_unlocked_changes = self._has_unsaved_changes
+
+    def is_base_replaced(self, fetch_content_id: Callable[[str], int | None]) -> bool:
+        """Return whether the saved version has changes that this content lacks. Waits for a running save."""
+        with self._lock:
+            base_id = self.get_base_id()
+            return base_id is not None and (self.has_diverged or base_id != fetch_content_id(self._uploader.path))
 
     def get_base_id(self) -> int | None:
         return self._uploader.expected_content_id
@@ -132,8 +156,12 @@ class OutputSpool:
             has_changes = self.is_unfinished and (self._was_written or not self._may_overwrite)
             if has_changes or is_pinned or self.is_unlinked:
                 return False
-            with self._discard_on_error():
-                self.load_latest_content()
+            self._check_intact()
+            # A failed load must leave the content and its base as they are.
+            with tempfile.TemporaryFile(prefix="costage-") as file:
+                (uploader := copy.copy(self._uploader)).load_base(file, is_append=True)
+                os.dup2(file.fileno(), self._file.fileno(), inheritable=False)
+                self._uploader = uploader
             return True
 
     def create_content(self) -> None:
@@ -225,7 +253,7 @@ class OutputSpool:
             if (is_complete or accepts_appends) and not self.has_diverged:
                 self._uploader.set_base(output.content_id, output.size)
         self._has_unsaved_changes, self._looks_complete, self.is_replacement = False, is_complete, False
-        self.has_checkpoint = not is_complete
+        self.has_checkpoint, self.has_unlocked_changes = not is_complete, False
         self.has_author_seen_sticky_bit &= self.has_checkpoint
 
     def save_checkpoint(self, *, accepts_appends: bool = False) -> None:
@@ -238,7 +266,10 @@ class OutputSpool:
         # A killed process must not wait for the lock, which a save holds for as long as the site is isolated.
         action = self.writers.classify_close(thread_id, file_identity, is_shared=self.writer_count > 1)
         # The failed creator of a lock file leaves no partial content, and the next process must be able to open it.
-        if action is CloseAction.LEAVE_INCOMPLETE and self.is_lock_file and not self._was_written:
+        is_lock_file = self.is_lock_file or (
+            self.is_created_by_append and self.was_locked and not self.writers.is_redirection
+        )
+        if action is CloseAction.LEAVE_INCOMPLETE and is_lock_file and not self._was_written:
             action = CloseAction.COMPLETE
         match action:
             case CloseAction.DISCARD:
@@ -258,8 +289,7 @@ class OutputSpool:
                             unmark_output(self._uploader.path, self._uploader.marker_index)
 
     def _complete_output(self, thread_id: int) -> None:
-        # In a job, the exit status fails the task.
-        may_wait = CAN_READ_EXIT_STATUS and self._session.job_id is None and INCIDENT_FILE_VARIABLE not in os.environ
+        may_wait = CAN_READ_EXIT_STATUS and not self.is_supervised
         if may_wait and not self.is_unlinked and (process_id := self.writers.find_finalizing_interpreter(thread_id)):
             with ExitStack() as stack:
                 stack.callback(os.close, descriptor := os.pidfd_open(process_id))

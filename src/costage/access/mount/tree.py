@@ -25,6 +25,7 @@ from costage.protocol.rpc_base import Request
 from costage.protocol.unfinished_outputs import unmark_output
 from costage.protocol.upload_api import CheckOutputName
 from costage.protocol.user_api import (
+    ABSENT_CONTENT_ID,
     MAX_LOCATE_PATH_COUNT,
     DiscardResult,
     Entry,
@@ -85,6 +86,12 @@ class Tree:
 
     def fetch_entry(self, path: str) -> Entry:
         return replace(self._client.stat(self.aliases.resolve_path(path)[0]), path=path)
+
+    def fetch_content_id(self, path: str) -> int | None:
+        try:
+            return self.fetch_entry(path).content_id
+        except PathNotFoundError:
+            return ABSENT_CONTENT_ID
 
     def stat_path(self, path: str) -> Entry:
         if (node := self._nodes.find_node(path)) and node.is_being_written:
@@ -220,10 +227,10 @@ class Tree:
         if self.list_directory(path, allow_incomplete=True):
             raise OSError(errno.ENOTEMPTY, f"{path} is not empty")
 
-    def remove_file(self, path: str) -> None:
+    def remove_file(self, path: str, expected_content_id: int | None) -> None:
         self._require_changeable(path)
         session = self._client.session
-        request = RemoveOutput(path, None, session.get_task_index(), session.get_run_index())
+        request = RemoveOutput(path, expected_content_id, session.get_task_index(), session.get_run_index())
         with self._nodes.lock_paths(path), self._change_name(path, None) as spool:
             with contextlib.suppress(*[PathNotFoundError] if spool else []):
                 self._send_request(request)

@@ -6,6 +6,7 @@ copy, and those of a killed process. Only the last close of processes that all s
 
 import enum
 import os
+import signal
 import threading
 
 from costage.access.mount.exit_status import is_python_with_default_sigint, is_python_with_sigint_handler
@@ -40,8 +41,8 @@ class Writers:
         self._writer_ids: dict[int, int] = {}
         """The process id of each thread that has written."""
         self._python_ids: set[int] = set()
-        self._is_redirection = False
-        self._has_failed = False
+        self._is_redirection = self._is_standard_error = False
+        self._failed_author_ids: set[int] = set()
         self._truncator_ids: set[int] = set()
         self._unhandled_failures: list[list[int]] = []
         """The ancestors of each failed process that only inherited the file. One of them may go on, and succeed."""
@@ -65,6 +66,10 @@ class Writers:
         if not self._python_ids or (process_id := get_process_id(thread_id)) not in self._python_ids:
             return None
         return process_id if is_python_with_default_sigint(process_id) and get_exit_status(thread_id) is None else None
+
+    @property
+    def is_redirection(self) -> bool:
+        return self._is_redirection
 
     def has_written(self, thread_id: int) -> bool:
         return thread_id in self._writer_ids
@@ -99,30 +104,42 @@ class Writers:
             # The kernel has removed the closed descriptor from its table already.
             descriptors = find_write_descriptors({closer_id, *self._holder_ids}, file_identity)
             self._is_redirection |= any({1, 2} & set(numbers) for numbers in descriptors.values())
+            self._is_standard_error |= any(2 in numbers for numbers in descriptors.values())
             # Otherwise a process that merely inherited the file, such as a pool's worker, has no effect on it.
             is_for_children = self._is_redirection or self._opener_ids.isdisjoint(writer_ids)
             # Another holder may be exiting now, with its FLUSH still to come.
             statuses = {holder_id: get_exit_status(holder_id) for holder_id in self._holder_ids - descriptors.keys()}
             for process_id, status in (statuses | {closer_id: exit_status}).items():
                 if status and process_id in author_ids:
-                    self._has_failed = True
+                    self._failed_author_ids.add(process_id)
                 elif self._is_false_condition(process_id, status):
                     continue
+                elif status == -signal.SIGPIPE and self._is_standard_error:
+                    continue  # Its standard output was a pipe, as in `seq | head`.
                 elif status and (self._is_redirection or (status < 0 and is_for_children)):
                     ancestor_ids = list_ancestors(process_id)
                     self._unhandled_failures += [ancestor_ids] if ancestor_ids else []
             if exit_status == 0:
                 self._dismiss_failures(closer_id)
             self._holder_ids = set(descriptors)
-            if self._holder_ids if is_for_children or self._has_failed else self._holder_ids & author_ids:
+            if self._holder_ids if is_for_children or self._failed_author_ids else self._holder_ids & author_ids:
                 only_appends = all(flags & os.O_APPEND for each in descriptors.values() for flags in each.values())
                 # Another opener may be killed, or close much later, so a finished change cannot wait for it.
                 has_finished = is_shared and not exit_status and (only_appends or closer_id not in descriptors)
                 has_changed = closer_id in writer_ids or closer_id in self._truncator_ids
-                if (has_finished and has_changed) or (exit_status is None and closer_id in writer_ids):
-                    is_appendable = only_appends and not self._has_failed
+                has_script_ended = exit_status == 0 and closer_id in self._opener_ids and bool(writer_ids)
+                if (
+                    (has_finished and has_changed)
+                    or has_script_ended
+                    or (exit_status is None and closer_id in writer_ids)
+                ):
+                    is_appendable = only_appends and not self._failed_author_ids
                     return CloseAction.SHARED_CHECKPOINT if is_appendable else CloseAction.CHECKPOINT
                 return CloseAction.IGNORE
-            if not (self._has_failed or self._unhandled_failures):
+            if not (self._failed_author_ids or self._unhandled_failures):
                 return CloseAction.COMPLETE
-            return CloseAction.DISCARD if exit_status and exit_status < 0 else CloseAction.LEAVE_INCOMPLETE
+            if not exit_status or exit_status > 0:
+                return CloseAction.LEAVE_INCOMPLETE
+            # A killed process must not wait for a save, so the RELEASE keeps what the successful ones wrote.
+            has_result = self._failed_author_ids.isdisjoint(self._opener_ids) and writer_ids - self._failed_author_ids
+            return CloseAction.IGNORE if has_result else CloseAction.DISCARD

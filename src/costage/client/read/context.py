@@ -20,6 +20,7 @@ from costage.client.wait_recorder import Wait
 from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import CostageError, CostageTimeoutError, VersionConflictError
 from costage.model.records import Capability
+from costage.protocol.user_api import build_incomplete_error
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.reader import BlockReader
 
@@ -33,6 +34,8 @@ _SWITCH_INTERVAL = 0.0002
 
 expects_replacement = ContextVar("expects_replacement", default=False)
 """The reader starts again if its output is replaced, so that error does not fail its job."""
+expects_completion = ContextVar("expects_completion", default=False)
+"""The reader may wait for an incomplete output, and records that error itself if it gives up."""
 
 
 class ReadContext:
@@ -102,7 +105,8 @@ class ReadCall:
         """Raise a copy of `error`, which other threads may share, that names the path."""
         path = self.file.path
         error = type(error)(str(error) if path in str(error) else f"{path}: {error}")
-        if not (isinstance(error, VersionConflictError) and expects_replacement.get()):
+        is_awaited = expects_completion.get() and error.args == build_incomplete_error(path).args
+        if not (is_awaited or (isinstance(error, VersionConflictError) and expects_replacement.get())):
             self.context.monitor.record_read_failure(path, error)
         raise error
 

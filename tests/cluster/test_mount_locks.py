@@ -1,0 +1,170 @@
+"""A lock on a mount excludes other mounts, or the update that it failed to protect is refused visibly."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import sqlite3
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from costage.testbed import ArchiveFile
+from costage.testbed.interfaces import run_mount
+from tests.cluster.test_mount_sharing import INCREMENT_SCRIPT, read_version, run_shell, save_output
+from tests.programs import INTERFACE_TOPOLOGY, require_programs
+
+pytestmark = require_programs("fusermount3")
+
+
+@pytest.fixture(scope="module")
+def topology():
+    return INTERFACE_TOPOLOGY
+
+
+@pytest.fixture(scope="module")
+def mounts(testbed):
+    """The process id of each of two mounts, by its directory."""
+    testbed.archive_files([ArchiveFile("/data/input", 1000)])
+    directories = [testbed.directory / name for name in ("first", "second")]
+    with run_mount(testbed, "east", directories[0]) as first, run_mount(testbed, "east", directories[1]) as second:
+        yield dict(zip(directories, (first.pid, second.pid), strict=True))
+
+
+@pytest.fixture
+def run_scenario(testbed, mounts, tmp_path):
+    """Call a function with an output directory in which `count` holds b"0", and with its path on each mount."""
+    directory = f"/outputs/demo/{tmp_path.name}"
+    testbed.run_function("east", save_output, f"{directory}/count", b"0")
+    mounted_directories = [Path(f"{mount}{directory}") for mount in mounts]
+    return lambda function: testbed.run_function("east", function, directory, *mounted_directories)
+
+
+def execute_sql(path, statement):
+    with contextlib.closing(sqlite3.connect(path, timeout=60, isolation_level=None)) as connection:
+        return connection.execute(statement).fetchall()
+
+
+def run_concurrently(commands, repeat_count):
+    loop = ["sh", "-ec", f'for _ in $(seq {repeat_count}); do "$@"; done', "sh"]
+    processes = [subprocess.Popen([*loop, *command]) for command in commands]
+    assert [process.wait(120) for process in processes] == [0] * len(processes)
+
+
+def test_unsynchronized_commit_of_an_open_connection_is_kept(run_scenario):
+    @run_scenario
+    def insert_rows(_, first, second):
+        execute_sql(first / "db", "create table results (value)")
+        expected_rows = [(1,)]
+        with contextlib.closing(sqlite3.connect(first / "db")) as connection:
+            connection.executescript("pragma synchronous=OFF; insert into results values (1)")
+            with contextlib.suppress(sqlite3.OperationalError):
+                execute_sql(second / "db", "insert into results values (2)")
+                expected_rows.append((2,))
+        assert execute_sql(second / "db", "select * from results") == expected_rows
+
+
+def test_concurrent_sqlite_writers_on_two_mounts_all_succeed(run_scenario):
+    program = """if True:
+        import sqlite3, sys
+        connection = sqlite3.connect(sys.argv[1], timeout=100)
+        connection.executescript("insert into results values (1)")
+        connection.close()
+    """
+
+    @run_scenario
+    def insert_rows(_, first, second):
+        execute_sql(first / "db", "create table results (value)")
+        run_concurrently(([sys.executable, "-c", program, each / "db"] for each in (first, second, second)), 3)
+        assert execute_sql(first / "db", "select count(*) from results") == [(9,)]
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        'flock "$(dirname "$0")" sh -ec "$1" "$0"',
+        'exec 9< "$(dirname "$0")"; flock 9; eval "$1"',
+        'flock "${0%/outputs/*}/data/input" sh -ec "$1" "$0"',
+    ],
+    ids=["command", "descriptor", "archive"],
+)
+def test_lock_on_a_directory_or_an_archive_file_excludes_another_mount(run_scenario, script):
+    @run_scenario
+    def increment_counter(directory, first, second):
+        run_concurrently((["sh", "-ec", script, each / "count", INCREMENT_SCRIPT] for each in [first, second] * 2), 3)
+        assert read_version(f"{directory}/count") == (b"12", True)
+
+
+def test_unlock_of_an_open_directory_admits_another_mount(run_scenario):
+    @run_scenario
+    def increment_counter(directory, first, second):
+        descriptor = os.open(first, os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        (first / "count").write_text("1")
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        subprocess.run(["flock", second, "sh", "-ec", INCREMENT_SCRIPT, second / "count"], check=True, timeout=50)
+        os.close(descriptor)
+        assert read_version(f"{directory}/count") == (b"2", True)
+
+
+def test_creation_under_a_lock_is_refused_after_another_mount_has_created_the_output(run_scenario):
+    @run_scenario
+    def create_outputs(directory, first, second):
+        for index, change in enumerate(['printf new > "$0"', 'printf new > "$0~"; mv "$0~" "$0"']):
+            script = f'test ! -e "$0"; printf other > "$1"; {change}'
+            command = ["flock", first / "lock", "sh", "-ec", script, first / str(index), second / str(index)]
+            assert subprocess.run(command, capture_output=True, timeout=60).returncode
+            assert read_version(f"{directory}/{index}") == (b"other", True)
+
+
+PAUSED_UPDATE_PROGRAM = """if True:
+    import fcntl, os, sys
+    descriptor = os.open(sys.argv[1], os.O_RDWR)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    os.pwrite(descriptor, b"%d" % (int(os.read(descriptor, 9)) + 1), 0)
+    print(flush=True), input()
+"""
+
+
+def test_update_under_an_expired_lock_is_refused_visibly(run_scenario, mounts):
+    script = 'exec 3>&1; count=$(test ! -e "$0" || cat "$0"); { printf $((count + 1)); echo >&3; read _; } > "$0"'
+    shell_command = ["sh", "-c", 'flock "$1.lock" sh -ec "$0" "$1"', script]
+    python_command = [sys.executable, "-c"]
+    # The command, the suffix of the file that it locks, its exit status, and whether the output is then complete.
+    cases = {
+        "count": (shell_command, ".lock", 128 + signal.SIGTERM, True),
+        "absent": (shell_command, ".lock", 128 + signal.SIGTERM, True),
+        "closed": ([*python_command, f"{PAUSED_UPDATE_PROGRAM}os.close(descriptor)"], "", 1, True),
+        "unclosed": ([*python_command, PAUSED_UPDATE_PROGRAM], "", 0, False),
+    }
+    mount_process_id = next(iter(mounts.values()))
+
+    @run_scenario
+    def update_outputs(directory, first, second):
+        for name in ("closed", "unclosed"):
+            save_output(f"{directory}/{name}", b"0")
+        options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        holders = {name: subprocess.Popen([*case[0], first / name], **options) for name, case in cases.items()}
+        assert all(holder.stdout.readline() for holder in holders.values())
+        os.kill(mount_process_id, signal.SIGSTOP)
+        try:
+            for name, (_, suffix, *_) in cases.items():
+                command = ["flock", f"{second / name}{suffix}", "sh", "-ec", 'printf other > "$0"', second / name]
+                subprocess.run(command, check=True, timeout=90)
+        finally:
+            os.kill(mount_process_id, signal.SIGCONT)
+        for name, (*_, exit_status, is_complete) in cases.items():
+            holders[name].communicate(b"\n", timeout=60)
+            assert holders[name].returncode == exit_status, name
+            assert read_version(f"{directory}/{name}") == (b"other", is_complete), name
+
+
+def test_lock_file_of_a_failed_shell_can_be_locked_again(run_scenario):
+    @run_scenario
+    def lock_twice(_, first, second):
+        assert run_shell('(flock -n 9 || exit 2; exit 1) 9> "$0"', first / "lock").returncode == 1
+        assert run_shell('flock "$0" flock -n -E 7 "$1" true', first / "lock", second / "lock").returncode == 7
+        for directory in (first, second):
+            assert run_shell('(flock 9; exit 5) 9>> "$0"', directory / "appended").returncode == 5
