@@ -15,7 +15,11 @@ because a successful program's next reader would be refused.
 
 `sys.exit(3)` in a function closes its local files before finalization. Up to that close's return, the program makes the same
 system calls as one that calls `close()` and works on, so no file system can fix that case. A process that ignores SIGINT shows no
-finalization, and kernels before 6.15 keep no status for a pidfd. In a job, the status fails the task, so no selection includes the file.
+finalization, and kernels before 6.15 keep no status for a pidfd. Leaving those outputs incomplete would refuse every
+result that a running Python program has closed.
+
+In a job, `python failing.py; true` completed with the partial file. A job's mount now waits for the status too. It answers the
+supervisor's `statvfs`, which follows each command, only after the final save.
 
 **Test.** `tests/cluster/test_mount_sharing.py`, `test_exit_status_of_python_decides_whether_its_unclosed_output_is_complete`.
 

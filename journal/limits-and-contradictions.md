@@ -11,7 +11,7 @@ has the open cases.
 | L3 | Given a file object, h5py returns fill values for external files. | h5py opens those by a local path, and costage gets no request. |
 | L4 | Clocks must be synchronized. | Outside the fault model. The simulator covers 20 s of skew; real processes are untested with any. |
 | L5 | A reverted etcd member votes. | [Fixed for one site at a time](bug-k2-reverted-etcd-member.md). |
-| L6 | The mount caches an output directory's own name for 1 s. | Open. Its listing and its files' names are not cached. |
+| L6 | The mount caches an output directory's own name for 1 s. | [Fixed](bug-l6-cached-directory-name.md). |
 | L7 | `status` lags without a broker, and far down a long queue. | No fix without a quorum; earlier. Fresher estimates are speed work. |
 | L8 | A job without outputs has no directory. | Fixed as K14. Files outside the job's directory [are checked too](bug-l8-partial-results-outside-job-directory.md); jobs older than 400 days are not. |
 | L9 | Requests that reach no gateway go unnoticed. | [Partly fixed](bug-k8-requests-that-reach-no-gateway.md). |

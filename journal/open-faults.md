@@ -14,19 +14,18 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| clients 5 | A Python program with an output open on the mount calls `sys.exit(3)` in the function that has the file, or fails in a job, with SIGINT ignored, or on Linux before 6.15. The partial output is complete. | `test_failed_python_program_leaves_its_open_output_incomplete` |
-| clients 11 | Outside a job, a shell's wildcard on the mount matches no alias of an unfinished job, as in `[12]/?/x`. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
+| clients 5 | A Python program with an output open on the mount calls `sys.exit(3)` in the function that has the file, or fails with SIGINT ignored, or on Linux before 6.15. The partial output is complete; [its close looks deliberate](bug-clients-5-python-closes-before-failing.md). | `test_failed_python_program_leaves_its_open_output_incomplete` |
+| clients 11 | A glob on the mount matches no alias of an unfinished job, and its first command only passes the matches on, as in `cat $(ls [12]/0/x)`, or they are first opened after 30 s. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
 | K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
-| L6 | The mount caches an output directory's own name for 1 s. | |
 
 ## Failures and hangs
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
+| R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`, or a pool terminates a worker that has printed. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files` |
 | K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | Several files always fail with one unknown message, or no other file is delivered after a bad one. They are deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |

@@ -1,6 +1,7 @@
 """Globs over the directories of several jobs, of which one is unfinished."""
 
 import subprocess
+import sys
 
 import fsspec
 import pytest
@@ -45,7 +46,13 @@ def test_glob_is_refused_until_the_failed_jobs_directory_is_removed(testbed, mou
         id_pattern, filesystem = f"[1{job.id}]", fsspec.filesystem("costage")
         pattern = f"/outputs/demo/{id_pattern}/*/count.txt"
         shell_patterns = [f"{id_pattern}*/?/count*.txt", "*/0/count.txt", f"{id_pattern}/*/c*.txt", "?/*/count.txt"]
+        shell_patterns += [f"{id_pattern}/?/count*.txt", f"{id_pattern}/0/count.txt", "?/0/c????.txt"]
         commands = [f"costage cat '{pattern}'", *(f"cat {mounted_root}/{each}" for each in shell_patterns)]
+        program = "import glob, sys; [print(open(path).read(), end=str()) for path in glob.glob(sys.argv[1])]"
+        commands.append(f"{sys.executable} -c '{program}' '{mounted_root}/?/0/count.txt'")
+        commands.append(f"set -e; for path in {mounted_root}/?/0/count.txt; do test -s $path; cat $path; done")
+        for listing in ("ls -d ?/0/count.txt", "echo */*/count.txt", "echo *", "cat ?/0/count.txt"):
+            assert run_shell(f"cd {mounted_root}; {listing} >&2; cat 1/0/count.txt; exit").stdout == b"1\n", listing
         assert [command for command in commands if not run_shell(command).returncode] == []
         for expand in (filesystem.glob, costage.Client().stage):
             with pytest.raises(costage.ConflictError, match=f"job {job.id} is failed"):

@@ -209,6 +209,18 @@ def test_exit_status_of_python_decides_whether_its_unclosed_output_is_complete(r
         assert read_version(path) == (b"old" * (mode == "a") + b"row", ending == "pass")
 
 
+@pytest.mark.parametrize("ending", [pytest.param("1 / 0", marks=NEEDS_EXIT_STATUS), "pass"])
+def test_exit_status_of_python_in_a_job_decides_even_if_its_script_ignores_it(run_scenario, tmp_path, ending):
+    program = f'import sys; file = open(sys.argv[1], "w"); file.write("row"); {ending}'
+
+    @run_scenario
+    def run_job(path, _):
+        command = ["sh", "-c", f"{sys.executable} -c '{program}' $COSTAGE_MOUNT{path}.new {{file}}; true"]
+        state = costage.Client().submit(path, command, site="east", directory=tmp_path).wait(90).state
+        assert read_version(f"{path}.new") == (b"row", ending == "pass")
+        assert state == ("completed" if ending == "pass" else "failed")
+
+
 @pytest.mark.parametrize("script", ['"$1" > "$0"; exit $?', 'exec >> "$0"; flock 1; exit 1'])
 def test_failed_program_counts_as_neither_a_condition_nor_a_lock_holder(run_scenario, tmp_path, script):
     (tmp_path / "test").write_text("#!/bin/sh\nseq 3; exit 1\n")
@@ -427,3 +439,13 @@ def test_archive_entries_are_verified_and_follow_the_catalog(testbed, mounts):
     assert lookup.wait_for_result(60)
     testbed.run_command("east", ["costage", "admin", "catalog", "remove", "/data/wrong"], user="admin", check=True)
     wait_until(lambda: not check_entry(), 30)
+
+
+def test_directory_disappears_as_soon_as_another_client_has_removed_its_last_file(run_scenario):
+    @run_scenario
+    def remove_output(path, mounted):
+        client = costage.Client()
+        client.stat(path)
+        assert mounted.parent.is_dir()
+        client.remove_output(path)
+        assert not mounted.parent.exists()

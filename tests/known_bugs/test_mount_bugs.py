@@ -49,7 +49,7 @@ def test_failed_python_program_leaves_its_open_output_incomplete(testbed, mounts
 @mark_known_bug("clients 11")
 def test_shell_wildcard_does_not_skip_a_failed_job(testbed, mounts, tmp_path):
     job_pattern = run_job_pair(testbed, tmp_path, "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/log.txt")
-    script = f"cat {mounts[0]}/outputs/demo/{job_pattern}/?/count*.txt"
+    script = f"cat $(ls {mounts[0]}/outputs/demo/{job_pattern}/?/count*.txt)"
     result = testbed.run_command("east", ["sh", "-c", script], timeout=TIMEOUT)
     check_promise(result.returncode, f"cat exits with 0 and prints {result.stdout!r} for two jobs")
 

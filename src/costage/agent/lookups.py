@@ -140,7 +140,8 @@ class LookupService:
     async def list_unfinished_results(self, identity: Identity, request: ListUnfinishedResults) -> list[PartialResult]:
         path, id_pattern = posixpath.split(normalize_path(f"{request.path}/{request.id_pattern}"))
         await self._synchronize_state(True)
-        return self._namespace.list_unfinished_results(path, id_pattern, self._state.add_shared_paths(identity))
+        identity = self._state.add_shared_paths(identity)
+        return self._namespace.list_unfinished_results(path, id_pattern, identity, request.before_job_id)
 
     async def list_directory(self, identity: Identity, request: ListDirectory) -> Listing:
         path = normalize_path(request.path)

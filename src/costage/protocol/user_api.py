@@ -107,6 +107,8 @@ class ListUnfinishedResults(Request[list[PartialResult]], frozen=True):
 
     path: str
     id_pattern: str = "*"
+    before_job_id: int | None = None
+    """The last job of the previous page."""
 
 
 class OutputLease(msgspec.Struct, frozen=True, array_like=True):

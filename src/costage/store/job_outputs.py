@@ -73,11 +73,11 @@ class JobOutputs:
         return any(output.job_id == job_id and output.saved_at > oldest_time for output in outputs)
 
     def iterate_unfinished_results(
-        self, user: str, id_pattern: str, archived_job_ids: list[int]
+        self, user: str, id_pattern: str, archived_job_ids: list[int], before_job_id: int | None = None
     ) -> Iterator[PartialResult]:
         """Yield the unfinished jobs whose ids match, newest first."""
         job_ids = {*archived_job_ids, *(job.job_id for job in self._state.jobs.values() if job.user == user)}
-        for job_id in sorted(job_ids, reverse=True):
+        for job_id in sorted((each for each in job_ids if not before_job_id or each < before_job_id), reverse=True):
             directory = get_job_output_directory(user, job_id)
             if fnmatchcase(str(job_id), id_pattern) and (result := self.find_partial_result(f"{directory}/*")):
                 if any(self._iterate_outputs(directory)):

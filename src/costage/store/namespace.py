@@ -182,7 +182,7 @@ class Namespace:
         return self.catalog.get_job(job_id)
 
     def list_unfinished_results(
-        self, directory: str, id_pattern: str, identity: Identity | None
+        self, directory: str, id_pattern: str, identity: Identity | None, before_job_id: int | None = None
     ) -> list[PartialResult]:
         """Return the newest unfinished jobs in `/outputs/USER` that `identity` may see, except its own."""
         self.require_segments(SegmentKind.JOBS)
@@ -190,7 +190,7 @@ class Namespace:
         archived_ids = self.catalog.list_job_ids(user, _UNSUCCESSFUL_STATES)
         results = (
             result
-            for result in self._job_outputs.iterate_unfinished_results(user, id_pattern, archived_ids)
+            for result in self._job_outputs.iterate_unfinished_results(user, id_pattern, archived_ids, before_job_id)
             if not identity or (result.job_id != identity.job_id and identity.can_stat(result.directory))
         )
         return list(itertools.islice(results, MAX_UNFINISHED_RESULT_COUNT))

@@ -5,7 +5,7 @@ match these names instead, and every open at or below such a name repeats the re
 """
 
 import posixpath
-from collections.abc import Iterable
+from collections.abc import Container
 
 from msgspec.structs import replace
 
@@ -18,12 +18,14 @@ class Aliases:
         self._targets: dict[str, tuple[str, str]] = {}
         """By alias, the true path and the message of the refusal."""
 
-    def add_aliases(self, entries: list[Entry], refusal: ConflictError, other_paths: Iterable[str] = ()) -> list[Entry]:
+    def add_aliases(
+        self, entries: list[Entry], refusal: ConflictError, other_paths: Container[str] = ()
+    ) -> list[Entry]:
         """An alias outlasts its refusal: a program that opens it late could take a missing file for an empty result."""
-        used_paths, aliased_entries = {entry.path for entry in entries}.union(other_paths), []
+        used_paths, aliased_entries = {entry.path for entry in entries}, []
         for entry in entries:
             alias = entry.path
-            while alias in used_paths:
+            while alias in used_paths or alias in other_paths:
                 alias = ".unfinished".join(posixpath.splitext(alias))
             used_paths.add(alias)
             self._targets[alias] = entry.path, str(refusal)

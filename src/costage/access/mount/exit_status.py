@@ -6,6 +6,8 @@ import re
 import select
 import signal
 import struct
+import threading
+from collections.abc import Callable
 
 from costage.access.mount.processes import get_exit_status, is_in_signal_mask
 from costage.model.processes import read_process_link
@@ -16,6 +18,27 @@ _PIDFD_GET_INFO = 0xC040FF0B
 _PIDFD_INFO_EXIT = 1 << 3
 CAN_READ_EXIT_STATUS = tuple(map(int, re.findall(r"\d+", os.uname().release))) >= (6, 15)
 """Earlier kernels forget the status as soon as the parent has read it."""
+
+
+class PendingSaves:
+    """The saves that follow the exit of their writer."""
+
+    def __init__(self) -> None:
+        self.is_awaited_by_supervisor = False
+        self._lock = threading.Lock()
+        self._threads: list[threading.Thread] = []
+
+    def start_save(self, save_output: Callable[[], None]) -> None:
+        with self._lock:
+            (thread := threading.Thread(target=save_output, daemon=False)).start()  # An unmount waits for it.
+            self._threads = [*filter(threading.Thread.is_alive, self._threads), thread]
+
+    def wait_for_saves(self) -> None:
+        for thread in self._threads:
+            thread.join()
+
+
+pending_saves = PendingSaves()
 
 
 def _is_python(process_id: int) -> bool:

@@ -113,6 +113,9 @@ class OpenFiles:
         if refusal := self._tree.aliases.resolve_path(node.path)[1]:
             refuse_read(self._session, node.path, refusal)
         is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC | os.O_CREAT))
+        is_read = is_output_path(node.path) and (not is_writable or _may_only_read(flags))
+        if is_read and (refusal := self._tree.expansions.find_refusal(request.thread_id, node.path)):
+            refuse_read(self._session, node.path, refusal)
         worker_id = get_worker_id()
         is_direct = self.cache_policy.should_bypass_cache(request.thread_id, is_reserved=bool(self._monitor.rate))
         is_direct |= bool(flags & os.O_DIRECT) and self.cache_policy.can_map_direct_files

@@ -115,10 +115,9 @@ class Node:
             self.inode_number, size, -(-size // 512), *times, mode or self.get_mode(), 1, *owner, _PREFERRED_IO_SIZE
         )
 
-    def encode_entry(self, *, is_job_input: bool = False) -> bytes:
-        """The catalog may change any name in the archive, but a change of a job's input ends the job."""
-        name_time: float = self.get_cache_time()
-        if not (is_job_input or is_output_path(self.path)):
+    def encode_entry(self, *, is_name_constant: bool = False) -> bytes:
+        name_time: float = self.get_cache_time() if is_name_constant else 0
+        if not (is_name_constant or is_output_path(self.path)):
             name_time = max(0.0, self.confirmed_at + ARCHIVE_LOOKUP_LIFETIME - time.monotonic())
         seconds, nanoseconds = divmod(int(name_time * 1e9), 10**9)
         return abi.ENTRY_OUT.pack(self.id, seconds, self.get_cache_time(), nanoseconds) + self.encode_attributes()

@@ -16,9 +16,11 @@ from costage.access.mount.abi import Feature, Opcode
 from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.callers import Callers
 from costage.access.mount.channel import FuseChannel, FuseRequest, Handler, Reply, open_device
+from costage.access.mount.exit_status import pending_saves
 from costage.access.mount.files import OpenFiles
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache
+from costage.access.mount.processes import get_process_id
 from costage.access.mount.tasks import follow_task_starts
 from costage.access.mount.tree import Tree
 from costage.client.client import Client
@@ -61,10 +63,11 @@ def serve_mount(
     monitor = get_monitor(client.session)
     monitor.start_mount_heartbeat()
     page_cache = PageCache(directory)
+    pending_saves.is_awaited_by_supervisor = bool(shares)
     nodes, identity = NodeTable(), run_query(client.session, GetIdentity(), "/")
     tree = Tree(client, nodes)
     for path in (f"{OUTPUT_ROOT}/{identity.user}", *output_directories):
-        tree.keep_directory(normalize_path(path))
+        tree.keep_directory(normalize_path(path), is_permanent=True)
     if identity.job_id and (list_path := os.environ.get("COSTAGE_FILE_LIST")):
         paths = Path(list_path).read_text(encoding="utf-8").split("\n")[:-1]
         announce_files(client.session, paths, [], page_cache.create_sink)
@@ -137,6 +140,8 @@ class _Operations:
 
     def _describe_space(self, request: FuseRequest) -> Reply:
         """Report the scratch space, which limits the size of an output."""
+        if get_process_id(request.thread_id) == os.getppid():
+            pending_saves.wait_for_saves()  # A supervisor asks after each command, and then checks its outputs.
         space = os.statvfs(tempfile.gettempdir())
         counts = space.f_blocks, space.f_bfree, space.f_bavail, space.f_files, space.f_ffree
         return [abi.STATFS_OUT.pack(*counts, space.f_bsize, _MAX_NAME_LENGTH, space.f_frsize)]
@@ -153,6 +158,7 @@ class _Operations:
             return [self._encode_entry(self._nodes.record_lookup(node.entry, node.confirmed_at))]
         if is_output_path(path) and not self._tree.is_job_input(path):
             self._files.directory_locks.acquire_leases(request.thread_id)
+            self._tree.expansions.record_visit(request.thread_id, path)
         try:
             if not (entry := self._files.reopen_stale_path(request.thread_id, path)):
                 entry = self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
@@ -160,11 +166,12 @@ class _Operations:
                     return [self._encode_entry(self._nodes.repeat_lookup(node))]
         except PathNotFoundError:
             self._files.sections.record_version(request.thread_id, path, ABSENT_CONTENT_ID, was_read=False)
+            self._tree.expansions.record_visit(request.thread_id, path, has_failed=True)
             raise
         return [self._encode_entry(self._nodes.record_lookup(entry, fetched_at))]
 
     def _encode_entry(self, node: Node) -> bytes:
-        return node.encode_entry(is_job_input=self._tree.is_job_input(node.path))
+        return node.encode_entry(is_name_constant=self._tree.is_name_constant(node.path))
 
     def _find_listed_entry(self, thread_id: int, path: str) -> Entry | None:
         """Answer a thread from the listing that it has open. `ls -l` would otherwise consult etcd for each output."""
@@ -220,7 +227,10 @@ class _Operations:
             is_listing_program = (program := get_program_name(request.thread_id)) in _LISTING_PROGRAMS
             allow_incomplete = is_listing_program or program == "rm"
             fetched_at = time.monotonic()
-            children, refusal = self._tree.list_with_aliases(directory.path, allow_incomplete=allow_incomplete)
+            children, refusal = self._tree.list_with_aliases(
+                request.thread_id, directory.path, allow_incomplete=allow_incomplete
+            )
+            self._tree.expansions.record_visit(request.thread_id, directory.path, has_failed=bool(refusal))
             entries = [Entry("."), Entry(".."), *children]
             thread_id = request.thread_id if is_listing_program else None
             self._listings[handle_id] = _Listing(entries, thread_id, refusal, fetched_at)

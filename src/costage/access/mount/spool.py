@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 
-from costage.access.mount.exit_status import CAN_READ_EXIT_STATUS, wait_for_exit_status
+from costage.access.mount.exit_status import CAN_READ_EXIT_STATUS, pending_saves, wait_for_exit_status
 from costage.access.mount.writers import CloseAction, Writers
 from costage.client.read.file import InputFile
 from costage.client.session import Session
@@ -22,7 +22,7 @@ from costage.model.errors import CostageError, VersionConflictError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
-from costage.protocol.unfinished_outputs import mark_output, unmark_output
+from costage.protocol.unfinished_outputs import mark_output, remove_own_marker, unmark_output
 from costage.protocol.user_api import ABSENT_CONTENT_ID, RenameOutput
 
 _RECENT_SAVE_COUNT = 16
@@ -289,21 +289,20 @@ class OutputSpool:
                             unmark_output(self._uploader.path, self._uploader.marker_index)
 
     def _complete_output(self, thread_id: int) -> None:
-        may_wait = CAN_READ_EXIT_STATUS and not self.is_supervised
+        may_wait = CAN_READ_EXIT_STATUS and (pending_saves.is_awaited_by_supervisor or not self.is_supervised)
         if may_wait and not self.is_unlinked and (process_id := self.writers.find_finalizing_interpreter(thread_id)):
             with ExitStack() as stack:
                 stack.callback(os.close, descriptor := os.pidfd_open(process_id))
-                is_append = self.get_append_base() is not None
+                is_append, is_replacement = self.get_append_base() is not None, self.get_base_id() is None
                 self._save_version(is_complete=False, accepts_appends=is_append, awaits_exit_status=True)
                 if not self.has_diverged:
-                    arguments = process_id, descriptor, self._saved_content_ids[-1]
-                    # An unmount waits for this thread.
-                    threading.Thread(target=self._save_after_exit, args=arguments, daemon=False).start()
+                    arguments = process_id, descriptor, self._saved_content_ids[-1], is_replacement
+                    pending_saves.start_save(lambda: self._save_after_exit(*arguments))
                     stack.pop_all()
                     return
         self._save_version(is_complete=True)
 
-    def _save_after_exit(self, process_id: int, process_descriptor: int, content_id: int) -> None:
+    def _save_after_exit(self, process_id: int, process_descriptor: int, content_id: int, is_replacement: bool) -> None:
         exit_status = wait_for_exit_status(process_id, process_descriptor)
         os.close(process_descriptor)
         with self._lock:
@@ -317,7 +316,11 @@ class OutputSpool:
             except CostageError as error:
                 self.is_discarded = True
                 if not isinstance(error, VersionConflictError):
-                    _logger.error("costage: %s stays incomplete: %s", self._uploader.path, error)
+                    return _logger.error("costage: %s stays incomplete: %s", self._uploader.path, error)
+            if not exit_status:
+                remove_own_marker(self._uploader.path, self._uploader.marker_index, self._uploader.marker_id)
+                if is_replacement:
+                    unmark_output(self._uploader.path, self._uploader.marker_index)
 
     @contextmanager
     def change_name(self, new_path: str | None) -> Iterator[None]:

@@ -26,7 +26,7 @@ def follow_task_starts(session: Session, tree: Tree, page_cache: PageCache) -> N
                     replies.write(b"\n")
                     continue
                 assign_task(start.worker_index, start.task_index, start.paths)
-                tree.keep_directory(start.output_directory)
+                tree.keep_directory(start.output_directory, is_permanent=True)
                 # Otherwise the lookup of an output would need an etcd quorum.
                 tree.load_inputs(list(filter(is_output_path, start.paths)))
                 announce_files(session, start.paths, start.next_paths, page_cache.create_sink)

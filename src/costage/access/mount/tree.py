@@ -11,6 +11,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from costage.access.mount.aliases import Aliases
+from costage.access.mount.glob_expansions import GlobExpansions
 from costage.access.mount.nodes import NodeTable
 from costage.access.mount.recall_ahead import RecallPredictor
 from costage.access.mount.spool import OutputSpool
@@ -50,11 +51,13 @@ def require_output_path(path: str) -> None:
 class Tree:
     def __init__(self, client: Client, nodes: NodeTable) -> None:
         self.aliases = Aliases()
-        self._unfinished_jobs = UnfinishedJobs(client, self.aliases)
+        self.expansions = GlobExpansions(self.aliases)
+        self._unfinished_jobs = UnfinishedJobs(client, self.aliases, self.expansions)
         self._client = client
         self._nodes = nodes
         self._local_directories: set[str] = set()
         """The cluster has a directory only while it has a file below it."""
+        self._permanent_directories: set[str] = set()
         self._input_entries: dict[str, Entry] = {}
         self._recall_predictor = RecallPredictor()
         self._next_confirmation_at = 0.0
@@ -136,7 +139,7 @@ class Tree:
     def refuse_placeholder(self, directory: str) -> None:
         true_path, refusal = self.aliases.resolve_path(directory)
         jobs = self._unfinished_jobs
-        if refusal and not (jobs.is_in_job_alias(directory) or jobs.list_sampled_entries(true_path)):
+        if refusal and not (jobs.is_in_job_alias(directory) or jobs.list_finished_entries(true_path)):
             try:
                 self.fetch_entry(directory)
             except PathNotFoundError:
@@ -158,11 +161,13 @@ class Tree:
         children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
         return [self._input_entries.get(entry.path, entry) for entry in children.values()]
 
-    def list_with_aliases(self, path: str, *, allow_incomplete: bool) -> tuple[list[Entry], ConflictError | None]:
+    def list_with_aliases(
+        self, thread_id: int, path: str, *, allow_incomplete: bool
+    ) -> tuple[list[Entry], ConflictError | None]:
         """Return the entries of `path` or, if their selection is refused, their aliases and the refusal."""
         jobs = self._unfinished_jobs
         if jobs.is_in_job_alias(path):
-            return [] if allow_incomplete else jobs.list_sampled_entries(path), None
+            return [] if allow_incomplete else jobs.list_finished_entries(path), None
         try:
             entries = self.list_directory(path, allow_incomplete=allow_incomplete)
         except ConflictError as refusal:
@@ -172,12 +177,12 @@ class Tree:
             return entries, None
         true_path, alias_refusal = self.aliases.resolve_path(path)
         if alias_refusal:
-            names = {posixpath.basename(entry.path) for entry in jobs.list_sampled_entries(true_path)}
+            names = {posixpath.basename(entry.path) for entry in jobs.list_finished_entries(true_path)}
             paths = {f"{path}/{name}" for name in names}.difference(entry.path for entry in entries)
             return entries + [Entry(each, is_directory=True) for each in sorted(paths)], None
         if not entries and (job_refusal := jobs.find_empty_directory_refusal(path)):
-            return self.aliases.add_aliases(jobs.list_sampled_entries(path), job_refusal), job_refusal
-        return entries + jobs.list_extra_entries(path, entries) + self._add_file_aliases(path, entries), None
+            return self.aliases.add_aliases(jobs.list_finished_entries(path), job_refusal), job_refusal
+        return entries + jobs.list_extra_entries(thread_id, path, entries) + self._add_file_aliases(path, entries), None
 
     def _add_file_aliases(self, path: str, entries: list[Entry]) -> list[Entry]:
         """Return an alias for each file of an unfinished job, in a directory whose listing is never refused."""
@@ -195,10 +200,16 @@ class Tree:
             with contextlib.suppress(CostageError):
                 self._client.session.call(request, timeout=LOOKUP_ATTEMPT_TIMEOUT)
 
-    def keep_directory(self, path: str) -> None:
+    def is_name_constant(self, path: str) -> bool:
+        """Return whether no other client can change the result of a lookup. A change of a job's input ends the job."""
+        return path in self._permanent_directories or self.is_job_input(path)
+
+    def keep_directory(self, path: str, *, is_permanent: bool = False) -> None:
         """Keep an output directory and its ancestors visible while they are empty."""
         while is_output_path(path):
             self._local_directories.add(path)
+            if is_permanent:
+                self._permanent_directories.add(path)
             path = posixpath.dirname(path)
 
     def _require_changeable(self, path: str) -> None:

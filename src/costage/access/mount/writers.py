@@ -10,7 +10,13 @@ import signal
 import threading
 
 from costage.access.mount.exit_status import is_python_with_default_sigint, is_python_with_sigint_handler
-from costage.access.mount.processes import find_write_descriptors, get_exit_status, get_process_id, list_ancestors
+from costage.access.mount.processes import (
+    find_write_descriptors,
+    get_exit_status,
+    get_process_id,
+    has_termination_signal,
+    list_ancestors,
+)
 from costage.model.processes import get_program_name
 
 _PREDICATE_PROGRAMS = ("[", "expr", "cmp", "diff", "grep", "zgrep", "which", "pgrep", "pidof")
@@ -121,6 +127,12 @@ class Writers:
                     self._unhandled_failures += [ancestor_ids] if ancestor_ids else []
             if exit_status == 0:
                 self._dismiss_failures(closer_id)
+                # `kill $!; exit` must give one result, whichever process ends first.
+                for process_id in descriptors.keys() - author_ids:
+                    if has_termination_signal(process_id, include_caught=False) and closer_id in list_ancestors(
+                        process_id
+                    ):
+                        del descriptors[process_id]
             self._holder_ids = set(descriptors)
             if self._holder_ids if is_for_children or self._failed_author_ids else self._holder_ids & author_ids:
                 only_appends = all(flags & os.O_APPEND for each in descriptors.values() for flags in each.values())

@@ -1,0 +1,105 @@
+"""Detects a glob that has skipped an unfinished job without matching any alias, such as `[12]/0/result`.
+
+The mount never sees a pattern, only its expansion: a process lists `/outputs/USER`, and then tries one relative path in
+several jobs. If that fails in an unfinished job, the command that gets the other matches cannot open them.
+"""
+
+import posixpath
+import threading
+import time
+from dataclasses import dataclass, field
+
+from costage.access.mount.aliases import Aliases
+from costage.access.mount.processes import get_process_id, list_ancestors
+from costage.model.errors import ConflictError
+
+_IDLE_TIMEOUT = 30.0
+
+
+def split_job_path(path: str) -> tuple[str, str, str]:
+    """Return `/outputs/USER`, its child that leads to `path`, and the rest of `path`."""
+    names = path.split("/")
+    return "/".join(names[:3]), "/".join(names[:4]), "/".join(names[4:])
+
+
+@dataclass
+class _Expansion:
+    refusals: dict[str, ConflictError]
+    """By the directory of an unfinished job."""
+    finished_directories: set[str]
+    updated_at: float = field(default_factory=time.monotonic)
+    visited_paths: set[str] = field(default_factory=set)
+    omissions: dict[str, ConflictError] = field(default_factory=dict)
+    """By the relative path that was absent or refused in an unfinished job."""
+    child_id: int | None = None
+    """The first child process that has used a match."""
+
+
+class GlobExpansions:
+    """Thread-safe."""
+
+    def __init__(self, aliases: Aliases) -> None:
+        self._aliases = aliases
+        self._lock = threading.Lock()
+        self._expansions: dict[int, _Expansion] = {}
+        """By the id of the expanding process."""
+
+    def begin_expansion(
+        self, thread_id: int, refusals: dict[str, ConflictError], finished_directories: set[str]
+    ) -> None:
+        with self._lock:
+            self._expansions.pop(process_id := get_process_id(thread_id), None)
+            if refusals:
+                self._expansions[process_id] = _Expansion(refusals, finished_directories)
+
+    def record_visit(self, thread_id: int, path: str, *, has_failed: bool = False) -> None:
+        """Record a lookup or a listing."""
+        with self._lock:
+            if not (expansion := self._find_expansion(thread_id, path)) or expansion.child_id:
+                return
+            _, directory, relative_path = split_job_path(path)
+            if self._aliases.resolve_path(path)[1]:
+                # The pattern matches this job's aliases, which fail the command by themselves.
+                refusal = expansion.refusals.pop(self._aliases.resolve_path(directory)[0], None)
+                if refusal:
+                    expansion.omissions = {
+                        key: each for key, each in expansion.omissions.items() if each is not refusal
+                    }
+            elif has_failed and (refusal := expansion.refusals.get(directory)):
+                expansion.omissions.setdefault(relative_path, refusal)
+            elif directory in expansion.finished_directories:
+                expansion.visited_paths.add(path)
+
+    def find_refusal(self, thread_id: int, path: str) -> ConflictError | None:
+        """Return the error for an open of `path` for reading, if it is a match of a partial expansion."""
+        with self._lock:
+            if not (expansion := self._find_expansion(thread_id, path)):
+                return None
+            _, directory, relative_path = split_job_path(path)
+            if directory in expansion.finished_directories:
+                self._expansions.pop(get_process_id(thread_id), None)
+            while relative_path not in expansion.omissions and relative_path:
+                relative_path = posixpath.dirname(relative_path)
+            is_match = f"{directory}/{relative_path}".rstrip("/") in expansion.visited_paths
+            return expansion.omissions.get(relative_path) if is_match else None
+
+    def _find_expansion(self, thread_id: int, path: str) -> _Expansion | None:
+        """Return the expansion that the thread makes or consumes. It ends with the command that consumes it."""
+        now = time.monotonic()
+        self._expansions = {
+            key: each for key, each in self._expansions.items() if now < each.updated_at + _IDLE_TIMEOUT
+        }
+        if not self._expansions:
+            return None
+        process_ids = [get_process_id(thread_id), *list_ancestors(thread_id)]
+        for child_id, process_id in zip([None, *process_ids], process_ids, strict=False):
+            if expansion := self._expansions.get(process_id):
+                is_in_finished_job = split_job_path(path)[1] in expansion.finished_directories
+                if is_in_finished_job and expansion.child_id is None:
+                    expansion.child_id = child_id
+                if expansion.child_id == child_id:
+                    expansion.updated_at = now
+                    return expansion
+                if is_in_finished_job:
+                    del self._expansions[process_id]
+        return None
