@@ -13,8 +13,7 @@ early, since a failure without data shows nothing.
 **Test.** `test_file_that_stops_at_one_byte_fails_while_others_are_delivered`,
 `test_service_that_stops_every_file_at_one_byte_fails_none`.
 
-**Errors without data.** The first fix left these deferred, because a pool that is down looks the same. But a pool has many
-files. An error now counts if it outlasts another file's delivery, and no other file has it or has recovered from it
-(`test_unknown_error_of_one_file_is_a_failed_read_once_another_is_delivered`, and for `rest`
-`test_unknown_error_is_a_failed_read_once_the_library_has_staged_another_file`). [Tape limits](tape-limits.md) has what no
-mover can decide.
+**Errors without data** stay deferred. A second fix counted one that outlasted another file's delivery and that no other file had.
+That failed the only requested file of an offline pool, against the promise that a service's fault fails no file, and was undone
+(`test_unknown_error_of_one_file_is_deferred_although_another_is_delivered`). A recall command that knows better exits with 65 or 66.
+[Tape limits](tape-limits.md) has what no mover can decide.

@@ -15,4 +15,6 @@ returned. An online file without an order stays pinned for the recall window, un
 
 **The race.** A file that came online between the poll and the cancellation was still released. With `rest`, a poll now
 follows the cancellation, and such a file keeps its pin (`test_file_that_comes_online_just_before_its_cancellation_is_downloaded`).
-The documented `cancel` action of a stage command releases by itself, so it still has the race.
+A stage command's `cancel` had to release by itself, so no order of calls could avoid the race. It now prints those files instead
+(`test_file_that_comes_online_just_before_its_cancellation_is_read_before_its_release`). An older script works, and keeps the race
+until it is changed. A `poll` after `cancel` was rejected: it also prints failed files, which may include the cancelled ones.

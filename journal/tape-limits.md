@@ -10,7 +10,7 @@ but it is a recall that nobody asked for, and for a delivered file it breaks pro
 | --- | --- | --- | --- |
 | An unknown error, and no other file is requested | Its tape is damaged | An outage | Defer |
 | One unknown error for several files, while others are delivered | Each is damaged | Their pool or cartridge is offline | Defer |
-| The same for one file | It is damaged | Its pool is offline | Fail |
+| The same for one file | It is damaged | Its pool is offline | Defer |
 | "No such file" for several, and no delivery | A directory was deleted | The namespace is not mounted | Defer |
 | The same for the only file of a remote recall command | It was deleted | The same | Fail |
 

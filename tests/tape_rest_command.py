@@ -22,9 +22,10 @@ if action == "read":
 elif action == "stage":
     body = {"files": [{"path": path, "diskLifetime": "PT1S"} for path in paths]}
     assert json.loads(send_request(f"/api/v1/stage/{argument}", body)) == {"requestId": argument}
-elif action == "poll":
+elif action == "release":
+    send_request(f"/api/v1/release/{argument}", {"paths": paths})
+else:
+    if action == "cancel":
+        send_request(f"/api/v1/stage/{argument}/cancel", {"paths": paths})
     files = json.loads(send_request(f"/api/v1/stage/{argument}"))["files"]
     print(*(file["path"] for file in files if file["onDisk"]), sep="\n")
-else:
-    route = f"stage/{argument}/cancel" if action == "cancel" else f"release/{argument}"
-    send_request(f"/api/v1/{route}", {"paths": paths})

@@ -208,11 +208,13 @@ def test_files_that_a_remote_archive_all_calls_missing_wait_until_it_delivers_an
 UNKNOWN_ERROR_SCRIPT = 'cat ".$1" 2> /dev/null || (echo "request $$ for $1 gave up" >&2; exit 1)'
 
 
-def test_unknown_error_of_one_file_is_a_failed_read_once_another_is_delivered(tmp_path):
+def test_unknown_error_of_one_file_is_deferred_although_another_is_delivered(tmp_path):
     drive = open_script_drive(tmp_path, UNKNOWN_ERROR_SCRIPT)
     (tmp_path / "b").write_text("x")
     outcomes = [classify_read(drive, f"/{name}", size=1) for name in "aaaabaaa"]
-    assert outcomes == ["deferred"] * 4 + ["delivered"] + ["failed"] * 3
+    assert outcomes == ["deferred"] * 4 + ["delivered"] + ["deferred"] * 3
+    (tmp_path / "a").write_text("x")
+    assert classify_read(drive, "/a", size=1) == "delivered"
 
 
 def test_unknown_error_that_another_file_has_or_had_fails_no_file(tmp_path):

@@ -294,19 +294,19 @@ def test_lost_namespace_fails_no_lone_file_after_a_restart(server, options, tmp_
 
 
 @pytest.mark.parametrize("is_staged_earlier", [False, True])
-def test_unknown_error_is_a_failed_read_once_the_library_has_staged_another_file(server, drive, is_staged_earlier):
+def test_unknown_error_is_deferred_although_the_library_has_staged_another_file(server, drive, is_staged_earlier):
     def read_bad_file():
         wait_until(lambda: bad_file.path in drive.prefetch_files([FILE, bad_file]), interval=0)
         drive.read_file(bad_file, 0, pytest.fail)
 
-    server.missing_error, bad_file = "cannot position to fSeq 7", TapeFile("/bad", 1, "", "", 0)
+    server.missing_error, bad_file = "pool 7 is offline", TapeFile("/bad", 1, "", "", 0)
     if is_staged_earlier:
         wait_until(lambda: drive.prefetch_files([FILE]), interval=0)
     with pytest.raises(FileUnavailableError):
         read_bad_file()
     assert read_file(drive) == CONTENT
     for _ in range(3):
-        with pytest.raises(FileUnavailableError if is_staged_earlier else TapeReadError):
+        with pytest.raises(FileUnavailableError):
             read_bad_file()
 
 

@@ -64,3 +64,13 @@ def test_stage_command_may_leave_its_recalls_in_the_background(drive, tmp_path):
     (tmp_path / "fault").write_text("if [ $1 = stage ]; then cat fifo > /dev/null & fi")
     drive.prefetch_files(FILES)
     (tmp_path / "fifo").write_text("")  # This blocks unless the background process is alive.
+
+
+def test_file_that_comes_online_just_before_its_cancellation_is_read_before_its_release(drive, tmp_path):
+    drive.prefetch_files(FILES[:2])
+    (tmp_path / "fault").write_text(f"if [ $1 = cancel ]; then echo '{PATHS[1]}' | tee online; fi")
+    drive.cancel_files(FILES)
+    assert drive.prefetch_files([]) == {PATHS[1]}
+    drive.read_file(FILES[1], 0, lambda chunk: None)
+    drive.prefetch_files([])
+    assert read_log(tmp_path) == ["stage 0", "stage 1", "cancel 0", "cancel 1", "release 1"]

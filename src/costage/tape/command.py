@@ -175,9 +175,7 @@ class CommandDrive(TapeDrive):
         if any(map(CORRUPT_FILE_PATTERN.search, lines)):
             return self._history.confirm_symptom(file.path, "corrupt")
         if not any(map(MISSING_FILE_PATTERN.search, lines)):
-            if stop_position is None:
-                return self._history.confirm_error(file.path, text.replace(path, file.path))
-            return self._history.confirm_stop(file.path, stop_position)
+            return stop_position is not None and self._history.confirm_stop(file.path, stop_position)
         for root, local_path in self._list_local_paths(file).items():
             if _has_entries(os.path.dirname(local_path)):
                 return not os.path.exists(local_path)

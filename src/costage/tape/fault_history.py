@@ -1,6 +1,5 @@
 """Tells a file's fault from the tape service's by what happens to other files."""
 
-import re
 import time
 from collections import OrderedDict, defaultdict
 from collections.abc import Hashable
@@ -12,8 +11,6 @@ RETENTION_TIME = 3600.0
 UNCONFIRMED_STOP_COUNT = 30
 """This many reads that stop at one byte show a bad file, even if no other file shows that the service works."""
 _STOP = "stop"
-_VARIABLE_WORD = re.compile(r"\S*[\d/]\S*")
-"""A path, a time or a request id."""
 
 
 @dataclass
@@ -57,18 +54,6 @@ class FaultHistory:
         if needs_delivery and path in self._new_paths[symptom]:
             return False
         return self._confirm_failure(path, failure, MAX_READ_COUNT if self._is_transient(symptom) else 1)
-
-    def confirm_error(self, path: str, message: str) -> bool:
-        """Record an unexplained failure without data, and return whether it counts as a failed read.
-
-        That takes an error that no other file has or has recovered from, and that outlasts another file's delivery.
-        """
-        symptom = "error", _VARIABLE_WORD.sub("", message.replace(path, "/"))
-        failure = self._record_failure(path, symptom, None)
-        is_shared = any(other.symptom == symptom and other is not failure for other in self._failures.values())
-        if is_shared or path in self._new_paths[symptom] or self._is_transient(symptom):
-            return False
-        return self._confirm_failure(path, failure, 2)
 
     def confirm_stop(self, path: str, position: int) -> bool:
         """Record that the data stopped at the byte `position`, and return whether that counts as a failed read."""

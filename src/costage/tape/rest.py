@@ -1,7 +1,6 @@
 """A tape backend for systems with the WLCG Tape REST API, such as CTA and dCache."""
 
 import contextlib
-import math
 from collections.abc import Callable, Sequence
 from http import HTTPStatus
 from pathlib import Path
@@ -37,10 +36,6 @@ class RestDrive(TapeDrive):
         """The latest downloaded file. A service that calls it missing too has lost its namespace, not one file."""
         self._control_file: Path | None = None
         self._history = FaultHistory()
-        self._request_times: dict[str, float] = {}
-        """By path, when each file that the service has failed to stage was first requested."""
-        self._staged_at = -math.inf
-        """When the latest downloaded file came online. One that waited in the buffer says nothing about the library."""
 
     def load_state(self, directory: Path) -> None:
         self._queue.load_requests(directory)
@@ -61,7 +56,6 @@ class RestDrive(TapeDrive):
         path, entry = self._options.translate_path(file.path), self._queue.get_staged_entry(file)
         if entry.result and (failure := entry.result.failure):
             entry.is_finished = True
-            self._request_times.setdefault(path, entry.requested_at)
             error_type = TapeReadError if self._is_file_at_fault(file, path, failure) else FileUnavailableError
             raise error_type(f"{self._options.url} could not stage {path}: {failure}")
         try:
@@ -86,8 +80,6 @@ class RestDrive(TapeDrive):
                 raise TapeReadError(f"expected {file.size} bytes, but {error}") from None
             raise
         entry.is_finished = True
-        self._staged_at = max(self._staged_at, entry.finished_at)
-        self._request_times.pop(path, None)
         self._control_path = path
         if self._control_file:
             with contextlib.suppress(OSError):
@@ -103,8 +95,7 @@ class RestDrive(TapeDrive):
         if CORRUPT_FILE_PATTERN.search(failure):
             return self._history.confirm_symptom(path, "corrupt")
         if not MISSING_FILE_PATTERN.search(failure):
-            is_isolated = info.locality != "UNAVAILABLE" and self._history.confirm_error(path, failure)
-            return is_isolated and self._staged_at >= self._request_times[path]
+            return False
         if not MISSING_FILE_PATTERN.search(info.error or ""):
             # The namespace has the file. Its tape copy may be missing, or something that the service needs.
             return path in failure and self._history.confirm_symptom(path, "no copy", needs_delivery=True)

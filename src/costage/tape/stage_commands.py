@@ -26,17 +26,20 @@ class CommandStageService:
         return request_id
 
     def poll_request(self, request_id: str, paths: list[str]) -> list[StagedFile]:
-        online_paths = set(map(os.fsdecode, self._run_action("poll", request_id, paths).splitlines()))
-        return [StagedFile(path, on_disk=True) for path in paths if path in online_paths]
+        return self._list_online_files("poll", request_id, paths)
 
     def release_files(self, request_id: str, paths: list[str]) -> None:
         self._run_action("release", request_id, paths)
 
-    def cancel_files(self, request_id: str, paths: list[str]) -> None:
-        self._run_action("cancel", request_id, paths)
+    def cancel_files(self, request_id: str, paths: list[str]) -> list[StagedFile]:
+        return self._list_online_files("cancel", request_id, paths)
 
     def delete_request(self, request_id: str) -> None:
         pass
+
+    def _list_online_files(self, action: str, request_id: str, paths: list[str]) -> list[StagedFile]:
+        online_paths = set(map(os.fsdecode, self._run_action(action, request_id, paths).splitlines()))
+        return [StagedFile(path, on_disk=True) for path in paths if path in online_paths]
 
     def _run_action(self, action: str, request_id: str, paths: list[str]) -> bytes:
         name = f"{self._command[0]} {action}"

@@ -73,7 +73,7 @@ class StageService(Protocol):
     def release_files(self, request_id: str, paths: list[str]) -> None: ...
 
     def cancel_files(self, request_id: str, paths: list[str]) -> list[StagedFile] | None:
-        """Return the files' states after the cancellation, or else release those that have come online."""
+        """Return the files' states after the cancellation. Those that have come online keep their pins."""
 
     def delete_request(self, request_id: str) -> None: ...
 
@@ -84,9 +84,6 @@ class RequestedFile:
     path: str
     """In the catalog."""
     size: int
-    requested_at: float = 0.0
-    finished_at: float = 0.0
-    """When a poll first gave `result`."""
     result: StagedFile | None = None
     """Set once the file is online or has failed."""
     unordered_since: float | None = None
@@ -305,7 +302,7 @@ class StageQueue:
             if stale_entry := self._latest.get(path):
                 stale_entry.is_finished = True
             request.files[path] = self._latest[path] = RequestedFile(
-                request.request_id, files[path].path, files[path].size, now
+                request.request_id, files[path].path, files[path].size
             )
 
     def _list_polls(self, now: float) -> list[_Operation]:
@@ -333,7 +330,6 @@ class StageQueue:
             entry.is_stale &= bool(entry.result) or not is_online
             entry.is_stale |= path not in results and (is_expired or entry.result is not None)
             entry.is_finished |= entry.is_cancelled and not is_online
-            entry.finished_at = entry.finished_at if entry.result else now
             entry.result = results.get(path, entry.result)
 
     def _release_finished_files(self, now: float) -> None:
