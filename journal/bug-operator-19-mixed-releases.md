@@ -15,4 +15,7 @@ are upgraded.
 
 At first a majority of new agents sufficed, which crashed the remaining old ones.
 `test_rolling_upgrade_after_a_job_of_the_first_release_crashes_no_process` follows the report's steps, and then upgrades the
-agents one at a time. An old process that is started, or reconnected, after a new broker leads still exits: its code is fixed.
+agents one at a time.
+
+An old process that started after a new broker's election followed the log until a record looked "corrupt". The leader's record
+now has version 2, so the old code's own check ends it at once, and names the version. The first test covers that too.

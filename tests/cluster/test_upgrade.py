@@ -1,5 +1,6 @@
 """What earlier releases stored opens whole, and their processes are refused."""
 
+import asyncio
 import json
 import os
 import subprocess
@@ -11,6 +12,9 @@ import pytest
 import costage
 from costage.client.session import Session
 from costage.protocol.user_api import LocateFiles
+from costage.store.codec import encode_value
+from costage.store.etcd import build_put, connect_etcd
+from costage.store.log import LEADER_KEY
 from costage.testbed import wait_until
 from costage.testbed.tape_content import generate_content
 from tests.cluster import run_rolling_upgrade, write_release_data
@@ -44,6 +48,16 @@ def upgraded_testbed(tmp_path, release_environment):
     assert package_path.startswith(str(tmp_path))
     with run_testbed(tmp_path / "testbed", write_release_data.build_topology(disks_per_host=4)) as testbed:
         yield testbed
+
+
+def write_release_leader(config, leader):
+    """Store the record as a broker of the release would have."""
+
+    async def write_record():
+        async with connect_etcd(config, "east") as etcd:
+            await etcd.transact([], [build_put(LEADER_KEY, encode_value(leader))])
+
+    asyncio.run(write_record())
 
 
 def check_files(sizes):
@@ -107,6 +121,7 @@ def test_broker_does_not_lead_agents_of_another_release(start_testbed, release_e
         testbed.faults.kill_process(name)
     for name in agents:
         testbed.faults.erase_disk(name)
+    testbed.run_function("east", write_release_leader, testbed.config, get_log_status(testbed, "east").leader)
     old_agents = [
         testbed.start_command(name, [*command, "serve", "agent", "--name", name], env=release_environment)
         for name in agents
@@ -123,6 +138,13 @@ def test_broker_does_not_lead_agents_of_another_release(start_testbed, release_e
         process.wait()
         testbed.faults.restart_process(name)
     wait_until(lambda: get_log_status(testbed, "east").leader.epoch > epoch, 60)
+    for role, name in (("agent", agents[-1]), ("broker", brokers[-1])):
+        testbed.faults.kill_process(name)
+        testbed.faults.erase_disk(name)
+        result = testbed.run_command(
+            name, [*command, "serve", role, "--name", name], env=release_environment, timeout=60
+        )
+        assert result.returncode and "unsupported control state version" in result.stderr
 
 
 def test_rolling_upgrade_after_a_job_of_the_first_release_crashes_no_process(tmp_path, release_environment):

@@ -122,8 +122,8 @@ def test_corrupt_and_newer_values_are_refused():
     data = encode_value(["text"] * 10)
     with pytest.raises(IntegrityError):
         decode_value(data[:-1] + bytes([data[-1] ^ 1]), list[str])
-    with pytest.raises(ProtocolError, match="version '02'"):
-        decode_value(b"\x02" + data[1:], list[str])
+    with pytest.raises(ProtocolError, match="version '03'"):
+        decode_value(b"\x03" + data[1:], list[str])
 
 
 def test_packed_pages_give_the_same_rows_as_a_dictionary(monkeypatch):

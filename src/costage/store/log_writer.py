@@ -17,7 +17,7 @@ from costage.model.segments import Segment
 from costage.model.state import Change, Delta
 from costage.protocol.store_api import Position
 from costage.store import log
-from costage.store.codec import decode_value, encode_value
+from costage.store.codec import LEADER_FORMAT_VERSION, decode_value, encode_value
 from costage.store.commit_leases import COMMIT_LEASE_MARGIN, Lease
 from costage.store.etcd import (
     MAX_FRAGMENT_COUNT,
@@ -90,7 +90,7 @@ class LogWriter:
         self._logged = logged
         # The clock keeps epochs increasing even if etcd and every reachable peer have lost the latest one.
         self.epoch = max(status.leader.epoch + 1, min_epoch, int(time.time()))
-        self._leader_value = encode_value(Leader(self.epoch, broker))
+        self._leader_value = encode_value(Leader(self.epoch, broker), LEADER_FORMAT_VERSION)
         self._fences = [compare_value(log.LEADER_KEY, self._leader_value)]
         self._election_conditions = [
             compare_revision(log.LEADER_KEY, status.leader_revision),
@@ -185,7 +185,7 @@ class LogWriter:
     async def resign(self, successor: str | None) -> None:
         """Spare the standbys their timeout. No heartbeat may be in progress."""
         self.lease_deadline = 0.0
-        put_leader = build_put(log.LEADER_KEY, encode_value(Leader(self.epoch, None, successor)))
+        put_leader = build_put(log.LEADER_KEY, encode_value(Leader(self.epoch, None, successor), LEADER_FORMAT_VERSION))
         with contextlib.suppress(UnavailableError):
             await self._etcd.transact(self._fences, [put_leader], timeout=0.5)
 
