@@ -11,6 +11,9 @@ through a cache replaced other writers' saves by its stale copy, `open_files` wi
 **Fix.** The archive of a URL closes with its last member. A cache file opens an output at once and saves through it, so all
 rules for outputs apply. `blockcache::` opens files directly.
 
+A model that tested fsspec found the same for caches (T11-2 to T11-4), and two gaps in this fix. Two open files of one path shared the
+cache's local file (T11-13), so each now has its own. A cache's transaction bypassed the output (T11-14), and is now refused like any other.
+
 **Rejected.** Saving in the archive's `__del__`: after an exception between two members, a partial archive would look complete.
 Implementing `blockcache::`: it keeps blocks by path, whatever their version.
 

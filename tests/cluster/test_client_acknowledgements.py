@@ -1,5 +1,7 @@
 """A client call that returns has done all of its work, once."""
 
+import concurrent.futures
+import contextlib
 import gc
 import gzip
 import io
@@ -323,6 +325,10 @@ def test_caching_file_system_loses_no_write(testbed, path, cache):
         with fsspec.open_files([f"{cache}::costage://{path}"], "wt") as files:
             files[0].write("new")
         assert read_output(path) == b"new"
+        with filesystem.open(path, "ab") as outer_file, filesystem.open(path, "ab") as inner_file:
+            outer_file.write(b"2")
+            inner_file.write(b"1")
+        assert read_output(path) == filesystem.cat_file(path) == b"new12"
 
     testbed.run_function("east", write_files)
 
@@ -352,3 +358,88 @@ def test_unclosed_wrapped_file_fails_its_job_with_a_warning(testbed, path, tmp_p
         assert not fsspec.filesystem("costage").exists(path)
 
     testbed.run_function("east", run_job)
+
+
+def test_lists_and_cache_transactions_skip_nothing_silently(testbed, path, tmp_path):
+    def list_accepted_calls():
+        def create_in_transaction():
+            cache = fsspec.filesystem("simplecache", fs=filesystem)
+            with cache.transaction, cache.open(names[0], "xb") as file:
+                file.write(b"other")
+
+        filesystem, names = fsspec.filesystem("costage"), [f"{path}/a", f"{path}/sub/b"]
+        filesystem.pipe(dict.fromkeys(names, b"1"))
+        calls = {
+            "transaction": create_in_transaction,
+            "get": lambda: filesystem.get(names, [str(tmp_path / "a")]),
+            "put": lambda: filesystem.put([sys.executable, os.__file__], [f"{path}.put"]),
+            "copy": lambda: filesystem.copy(names, [f"{path}.copy"]),
+            "mv": lambda: filesystem.mv(filesystem.ls(path, detail=False), f"{path}.moved/"),
+        }
+        accepted_names = []
+        for name, call in calls.items():
+            with contextlib.suppress(costage.UsageError, IsADirectoryError):
+                call()
+                accepted_names.append(name)
+        return accepted_names
+
+    assert testbed.run_function("east", list_accepted_calls) == []
+
+
+def test_recursive_put_raises_for_an_unreadable_directory(testbed, path, tmp_path):
+    def deny_listing(event, arguments):  # File modes do not restrict root.
+        if event in ("os.listdir", "os.scandir") and "/private" in str(arguments[0]):
+            raise PermissionError(arguments[0])
+
+    def put_tree():
+        sys.addaudithook(deny_listing)
+        fsspec.filesystem("costage").put(str(tmp_path), path, recursive=True)
+
+    (tmp_path / "private").mkdir()
+    (tmp_path / "private/a").touch()
+    with pytest.raises(PermissionError):
+        testbed.run_function("east", put_tree)
+
+
+def test_concurrent_saves_of_one_file_keep_each_record_once(testbed, path):
+    def append_records():
+        def append_record(index):
+            file.write(b"%d" % index)
+            file.fsync()
+
+        def start_next_writer(session, request, **options):
+            if isinstance(request, CommitUpload) and not futures:
+                futures.append(executor.submit(append_record, 1))
+                concurrent.futures.wait(futures, timeout=0.5)  # It must wait for this save.
+            return original_call(session, request, **options)
+
+        original_call, versions = Session.call, []
+        for mode in ("ab", "wb"):
+            futures = []
+            with costage.open(path + mode, mode) as file, concurrent.futures.ThreadPoolExecutor() as executor:
+                with patch.object(Session, "call", start_next_writer):
+                    append_record(0)
+                futures[0].result()
+                versions.append(costage.open(file.name, allow_incomplete=True).read())
+            versions.append(read_output(file.name))
+        return versions
+
+    assert testbed.run_function("east", append_records) == [b"01"] * 4
+
+
+@pytest.mark.parametrize("method_name", ["fsync", "close"])
+def test_save_by_a_forked_child_repeats_no_append(testbed, path, method_name):
+    def append_from_both_processes():
+        with costage.open(path, "ab") as file:
+            file.write(b"1")
+            file.flush()
+            if not (child_id := os.fork()):
+                file.write(b"2")
+                getattr(file, method_name)()
+                os._exit(0)
+            os.waitpid(child_id, 0)
+            assert costage.open(path, allow_incomplete=True).read() == b"12"
+            file.write(b"3")
+        return read_output(path)
+
+    assert testbed.run_function("east", append_from_both_processes) == b"123"

@@ -109,6 +109,12 @@ def _escape_existing_prefix(filesystem: AbstractFileSystem, pattern: str) -> tup
     return prefix, glob.escape(prefix) + pattern.removeprefix(prefix)
 
 
+def _check_list_lengths(sources: Any, targets: Any) -> None:
+    """fsspec would drop the rest of the longer list."""
+    if isinstance(sources, list) and isinstance(targets, list) and len(sources) != len(targets):
+        raise UsageError(f"expected one target for each of the {len(sources)} sources, but got {len(targets)}")
+
+
 def _resolve_target(
     source_filesystem: AbstractFileSystem, source: Any, target_filesystem: AbstractFileSystem, target: Any
 ) -> tuple[Any, Any]:
@@ -391,6 +397,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         allow_incomplete: bool = False,
         **options: Any,
     ) -> None:
+        _check_list_lengths(rpath, lpath)
         pairs: _Pairs = []
         filesystem = self._copy_allowing_incomplete() if allow_incomplete else self
         if recursive:
@@ -416,6 +423,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         refuse_interrupted_commit(lpath)
+        _check_list_lengths(lpath, rpath)
         if recursive:
             lpath, rpath = _expand_source_list(LocalFileSystem(), lpath, rpath, maxdepth)
         lpath, rpath = _resolve_target(local := LocalFileSystem(), lpath, self, rpath)
@@ -432,8 +440,8 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         super().put(lpath, rpath, recursive, maxdepth=maxdepth, pairs=pairs)
         parents = {os.path.dirname(path) for path, _ in pairs}
         for path, _ in pairs if recursive else ():
-            # fsspec lists a link to a directory, but not the files below it.
-            if path not in parents and os.path.islink(path) and os.path.isdir(path) and os.listdir(path):
+            # fsspec omits the files below a link, and below an unreadable directory, for which `listdir` raises.
+            if path not in parents and os.path.isdir(path) and os.listdir(path) and os.path.islink(path):
                 raise UsageError(f"cannot save {path}: it is a link to a directory; put that directory itself")
         _transfer_files(partial(self.put_file, **options), pairs, callback, UPLOAD_CANCEL_TIMEOUT)
 
@@ -447,6 +455,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         """Unlike fsspec's default, a recursive copy ignores a missing source only with `on_error="ignore"`."""
+        _check_list_lengths(path1, path2)
         if recursive:
             path1, path2 = _expand_source_list(self, path1, path2, maxdepth, ignore_missing=on_error == "ignore")
         super().copy(*_resolve_target(self, path1, self, path2), recursive, maxdepth, on_error or "raise", **options)
@@ -517,9 +526,12 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 path1, path2 = [source], [target]
         moves: _Pairs = []
         self.copy(path1, path2, recursive, maxdepth, on_error="raise", pairs=moves)
-        if isinstance(path1, list) and isinstance(path2, list) and not recursive:
+        if isinstance(path1, list) and not recursive:
             sources = set(self._strip_protocol(path1))
-            if directories := sources.difference(dict(moves), map(posixpath.dirname, sources)):
+            skipped_paths = sources.difference(dict(moves), map(posixpath.dirname, sources))
+            if directories := [
+                path for path in skipped_paths if not glob.has_magic(path) or _is_literal_name(self, path)
+            ]:
                 raise PathIsDirectoryError(f"{min(directories)} is a directory: pass recursive=True to move its files")
         _check_collisions(moves)
         for source, target in moves:

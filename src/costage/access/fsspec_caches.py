@@ -1,6 +1,8 @@
 """Applies the rules for outputs to fsspec's caching file systems. Caches of other file systems stay unchanged."""
 
 import contextlib
+import os
+import secrets
 import shutil
 from collections.abc import Iterable
 from pathlib import Path
@@ -30,12 +32,18 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
     output: OutputFile
 
     def __init__(self, fs: AbstractFileSystem, path: str, fn: str, mode: str = "wb", **options: Any) -> None:
-        output = _get_target(fs).open(path, mode.replace("t", "").replace("b", "") + "b")
-        with open(fn, "wb") as local_file:  # The cache may have an earlier version.
+        binary_mode = mode.replace("t", "").replace("b", "") + "b"
+        output = _get_target(fs).open(path, binary_mode, autocommit=options.get("autocommit", True))
+        self._cache_path, self._process_id = Path(fn), os.getpid()
+        self._cache_path.unlink(missing_ok=True)
+        # Other writers and readers of `path` get the same `fn`.
+        local_path = self._cache_path.with_name(secrets.token_hex(8) + "".join(self._cache_path.suffixes))
+        with open(local_path, "xb") as local_file:
             output.seek(0)
-            shutil.copyfileobj(output, local_file)
-        super().__init__(fs, path, fn, mode.replace("x", "w"), **options)
-        self.output, self._local_path = output, Path(fn)
+            # An append does not read the output, which would count as the use of a checkpoint.
+            shutil.copyfileobj(output if "+" in mode else output._spool, local_file)
+        super().__init__(fs, path, str(local_path), mode.replace("x", "w"), **options)
+        self.output, self._local_path = output, local_path
 
     def close(self) -> None:
         """As with an `OutputFile`, a failed call may be repeated."""
@@ -49,7 +57,10 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
                 is_saved = True
         finally:
             self.closed: bool = self.output.closed
-            if self.closed and not is_saved:
+            # An append may have been merged with another writer's version.
+            if is_saved and "a" not in self.mode and os.getpid() == self._process_id:
+                self.fn: str = str(self._local_path.replace(self._cache_path))
+            elif self.closed:
                 self._discard_local_file()
 
     def _copy_changes(self) -> None:
@@ -58,7 +69,7 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
             self.fh.close()
             with open(self.fn, "rb") as local_file:
                 offset = self.output.seek(0)
-                while (chunk := self.output.read(_CHUNK_SIZE)) and local_file.read(len(chunk)) == chunk:
+                while (chunk := self.output._spool.read(_CHUNK_SIZE)) and local_file.read(len(chunk)) == chunk:
                     offset += len(chunk)
                 if chunk:
                     self.output.truncate(offset)
@@ -70,7 +81,8 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
 
     def _discard_local_file(self) -> None:
         self.closed = True
-        self._local_path.unlink(missing_ok=True)  # The cache would serve the partial content to readers.
+        if os.getpid() == self._process_id:
+            self._local_path.unlink(missing_ok=True)
         self.fh.close()
 
     def discard(self) -> None:
@@ -112,8 +124,8 @@ def refuse_interrupted_commit(local_paths: Iterable[str]) -> None:
 
 
 def _create_cache_file(file_type: type, fs: AbstractFileSystem, *arguments: Any, **options: Any) -> Any:
-    # An unpickled file, which gets `fn` by position, continues the local file. A transaction uploads its files itself.
-    is_output = "fn" in options and options.get("autocommit", True) and _is_backed_by_costage(fs)
+    # An unpickled file, which gets `fn` by position, continues the local file.
+    is_output = "fn" in options and _is_backed_by_costage(fs)
     return object.__new__(CachedOutput if is_output else file_type)
 
 
@@ -136,7 +148,7 @@ def _commit_files(cache: WholeFileCacheFileSystem, files: list[LocalTempFile]) -
         return
     with contextlib.ExitStack() as stack:
         for file in reversed(files):
-            stack.callback(Path(file.fn).unlink, missing_ok=True)
+            stack.callback(lambda closed_file: Path(closed_file.fn).unlink(missing_ok=True), file)
             stack.callback(file.close)
 
 

@@ -1,18 +1,21 @@
 """Writable files, which are spooled to local scratch space and saved at two sites."""
 
+import functools
 import io
 import os
 import shutil
 import stat
 import tempfile
+import threading
 import warnings
 from collections.abc import Callable
 from pathlib import Path
 from types import TracebackType
-from typing import Any
+from typing import Any, TypeVar, cast
 
 from costage.client.session import Session
 from costage.client.write.close_context import find_calling_frame, find_unwinding_error
+from costage.client.write.forked_saves import SharedSaveState
 from costage.client.write.updates import UpdateUploader
 from costage.client.write.upload import Uploader
 from costage.model.errors import PathExistsError, PathNotFoundError, UsageError
@@ -23,17 +26,35 @@ from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 OUTPUT_MODES = ("wb", "w+b", "wb+", "xb", "x+b", "xb+", "ab", "a+b", "ab+", "r+b", "rb+")
 _FINALIZER_NAME = ".__del__"
+_Method = TypeVar("_Method", bound=Callable[..., Any])
+
+
+def _serialize_calls(method: _Method) -> _Method:
+    @functools.wraps(method)
+    def call_method(file: "OutputFile", *arguments: Any, **options: Any) -> Any:
+        locks, process_id = file._locks, os.getpid()
+        with locks.get(process_id) or locks.setdefault(process_id, threading.RLock()):
+            if file._saving_process_id == process_id:
+                raise UsageError(f"{file.name}: reentrant call during a save, as from a signal handler")
+            return method(file, *arguments, **options)
+
+    return cast(_Method, call_method)
 
 
 class OutputFile(io.BufferedIOBase):
     """A seekable, readable and writable file. Only `close` and `fsync` save it; `flush` does not.
 
     If `close` raises, the file stays open with its content, and `close` may be called again.
+    A save makes the calls of other threads wait.
     """
 
     def __init__(self, uploader: UpdateUploader, mode: str) -> None:
         self._spool = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
         self._uploader = uploader
+        self._save_state = SharedSaveState(uploader)
+        self._locks: dict[int, threading.RLock] = {}
+        """By process id, so that a fork inherits no held lock."""
+        self._saving_process_id: int | None = None
         self.name = uploader.path
         self.mode = mode
         self._is_marked = False
@@ -61,6 +82,7 @@ class OutputFile(io.BufferedIOBase):
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         return self._spool.seek(offset, whence)
 
+    @_serialize_calls
     def write(self, data: Any) -> int:
         if "a" in self.mode:
             self._modify_spool(lambda offset: self.seek(offset, os.SEEK_END), 0)
@@ -68,6 +90,7 @@ class OutputFile(io.BufferedIOBase):
         self._uploader.record_write(self._spool.tell() - length, length)
         return length
 
+    @_serialize_calls
     def truncate(self, size: int | None = None) -> int:
         self._uploader.is_append_only = False
         size = self._modify_spool(self._spool.truncate, size)
@@ -95,6 +118,7 @@ class OutputFile(io.BufferedIOBase):
             self._discard_spool()
             raise
 
+    @_serialize_calls
     def fsync(self) -> None:
         """Save the present content at two sites, as a version that `stat` marks incomplete."""
         self._save_version(is_complete=False)
@@ -124,6 +148,7 @@ class OutputFile(io.BufferedIOBase):
         else:
             self._discard_spool()
 
+    @_serialize_calls
     def _complete_output(self) -> None:
         if error := self._write_error:
             raise OSError(error.errno, f"{self.name} was not saved, because a write to its spool failed: {error}")
@@ -134,18 +159,23 @@ class OutputFile(io.BufferedIOBase):
     def _save_version(self, *, is_complete: bool) -> None:
         self._spool.flush()
         try:
-            self._uploader.save_file(self._spool.fileno(), is_complete=is_complete)
+            self._saving_process_id = os.getpid()
+            self._save_state.save_file(self._spool.fileno(), is_complete=is_complete)
         except PathExistsError:  # Another writer has won an exclusive creation.
             remove_own_marker(self.name, self._uploader.marker_index, self._uploader.marker_id)
             raise
+        finally:
+            self._saving_process_id = None
         self._uploader.record_change()  # A forked process may write to the spool unnoticed.
 
+    @_serialize_calls
     def abort(self) -> None:
         """Close the file, and discard what was written since the latest `fsync`."""
         if self._is_marked and not self.closed:
             remove_own_marker(self.name, self._uploader.marker_index, self._uploader.marker_id)
         self._discard_spool()
 
+    @_serialize_calls
     def _discard_spool(self) -> None:
         # Closing the raw file first drops the buffered bytes, whose write may fail again.
         self._spool.raw.close()

@@ -154,7 +154,8 @@ class UpdateUploader(Uploader):
 
     def _record_commit(self, output: Output) -> None:
         super()._record_commit(output)
-        self._saved_size = self._unconfirmed_size
+        # A forked process may have extended the local file since its size was taken.
+        self._saved_size = self._unconfirmed_size if self.has_diverged else output.size
         if self._requested_completeness:
             remove_own_marker(self.path, self.marker_index, self.marker_id)
 
@@ -162,6 +163,6 @@ class UpdateUploader(Uploader):
         with tempfile.TemporaryFile(prefix="costage-") as merged:
             self.expected_content_id, writers = self._copy_saved_version(merged, allow_incomplete=True)
             for offset in range(self._saved_size, self._unconfirmed_size, BLOCK_SIZE):
-                merged.write(os.pread(descriptor, BLOCK_SIZE, offset))
+                merged.write(os.pread(descriptor, min(BLOCK_SIZE, self._unconfirmed_size - offset), offset))
             merged.flush()
             return self._save_with_writers(merged.fileno(), is_complete, writers)
