@@ -31,7 +31,8 @@ def select_superseded_outputs(state: ClusterState, job_id: int | None, outputs: 
         for output in outputs
         if output.job_id == job_id
         and output.attempt < status.attempt
-        and _find_task_index(output, task_count) in indexes
+        # A restored job that waits for others has no tasks yet.
+        and (not state.jobs[status.job_id].file_ids or _find_task_index(output, task_count) in indexes)
     ]
 
 

@@ -82,7 +82,10 @@ class JobLifecycle:
     def unblock_job(self, job: Job) -> None:
         """`job` has the files that its dataset matches now that its dependencies have completed."""
         self._context.apply(job)
-        self._set_state(job.job_id, JobState.QUEUED, Reason(str(WaitCause.PLANNING), "its dependencies have completed"))
+        reason = Reason(str(WaitCause.PLANNING), "its dependencies have completed")
+        attempt = self._statuses[job.job_id].attempt
+        reruns = {attempt: encode_task_set(range(count_tasks(job)))} if attempt else {}
+        self._set_state(job.job_id, JobState.QUEUED, reason, rerun_tasks=reruns)
         self._observe_change(None, self._statuses[job.job_id])
 
     def admit_job(self, booking: Booking) -> None:
@@ -101,7 +104,8 @@ class JobLifecycle:
 
     def end_job(self, now: float, job_id: int, state: JobState, reason: Reason = _NO_REASON) -> None:
         """Give a job its final state. Running workers keep their resources until the agent reports their end."""
-        if self._has_finished_all_tasks(job_id):
+        # While the job has a cursor, its outputs may have data of excluded tasks.
+        if self._has_finished_all_tasks(job_id) and job_id not in self._context.output_scan_cursors:
             state, reason = JobState.COMPLETED, _NO_REASON
         if not self._statuses[job_id].state.is_final:
             self._set_state(job_id, state, reason, ended_at=now)
