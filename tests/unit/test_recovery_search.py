@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from costage.agent.lookups import LookupService
 from costage.broker import archiver
 from costage.broker.recovery import labels, search
 from costage.model.errors import (
@@ -641,3 +642,17 @@ def test_listing_waits_for_an_output_that_has_moved_to_late_servers(cluster):
     cluster.stopped = {"east-0"}
     cluster.run_search()
     assert [file.path for file in cluster.core.context.namespace.resolve_dataset([DIRECTORY])] == [PATH]
+
+
+def test_restore_seals_no_damaged_replica(cluster):
+    output, backup = cluster.save_output("first"), cluster.create_backup()
+    for replica in cluster.state.files.list_replicas(output.file_id):
+        cluster.core.context.set_replica_state(replica, ReplicaState.DAMAGED)
+    cluster.restore_backup(backup, has_present_state=True)
+    assert "SEALED" not in cluster.get_states(output.file_id).values()
+
+
+async def test_agent_without_any_state_denies_no_output():
+    lookups = mock.Mock(_state=ClusterState(), _follower=mock.AsyncMock())
+    with pytest.raises(UnavailableError, match="no broker"):
+        await LookupService._synchronize_state(lookups, has_outputs=True)

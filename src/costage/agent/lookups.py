@@ -95,6 +95,8 @@ class LookupService:
         if not has_outputs:
             return await self._follower.synchronize_archive_catalog(PEER_TIMEOUT)
         await self._follower.synchronize(PEER_TIMEOUT)
+        if not self._state.sequence:
+            raise UnavailableError("the control state is empty: no broker has searched the block servers for outputs")
 
     async def _look_up(
         self, paths: list[str], read: Callable[[], _Result], is_final: Callable[[_Result], bool]

@@ -6,7 +6,7 @@ import posixpath
 from collections.abc import Callable, Collection, Iterator
 from fnmatch import fnmatchcase
 
-from costage.model.jobs import Job, JobKind, JobStatus
+from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.model.paths import (
     EARLIER_ATTEMPTS_NAME,
     OUTPUT_ROOT,
@@ -62,6 +62,12 @@ class JobOutputs:
                 reason = f"a recovery lost the record of job {job_id}, which may not have completed"
                 return _ALL_TASK_INDEXES, len(_ALL_TASK_INDEXES), reason
             return frozenset(), 0, ""
+        if found[0].spec.kind is JobKind.COMPUTE and not found[0].file_ids and found[1].state is not JobState.COMPLETED:
+            return (
+                _ALL_TASK_INDEXES,
+                len(_ALL_TASK_INDEXES),
+                f"job {job_id} is {found[1].state}, and all of its tasks are unfinished",
+            )
         indexes, task_count = frozenset(list_unfinished_tasks(*found)), count_tasks(found[0])
         reason = f"job {job_id} is {found[1].state}, and {len(indexes)} of its {task_count} tasks are unfinished"
         return indexes, task_count, reason

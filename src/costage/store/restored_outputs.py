@@ -28,6 +28,8 @@ def keep_present_outputs(restored: ClusterState, present: ClusterState) -> Missi
         return MissingNames.ANY
     _mark_absent_outputs(restored, present)
     _keep_later_jobs(restored, present)
+    _keep_recall_windows(restored, present)
+    _keep_damage(restored, present)
     # The search takes every generation from this one on for lost.
     next_generation = restored.next_generation
     _keep_replicas_under_maintenance(restored, present)
@@ -92,6 +94,36 @@ def _keep_later_jobs(restored: ClusterState, present: ClusterState) -> None:
         restored.apply(status if all(map(is_common_output, other_ids)) else replace(status, has_lost_inputs=True))
 
 
+def _keep_recall_windows(restored: ClusterState, present: ClusterState) -> None:
+    """No block server records the recall of a file that has since been evicted."""
+    bounds = np.array(_list_common_id_bounds(restored, present), np.int64)
+    for first_id, recall_times in present.files.iterate_recall_times():
+        file_ids = first_id + np.arange(len(recall_times))
+        is_later = (recall_times > restored.files.get_recall_times(file_ids)) & (
+            bounds.searchsorted(file_ids, "right") % 2 == 1
+        )
+        for file_id, recalled_at in zip(file_ids[is_later].tolist(), recall_times[is_later].tolist(), strict=True):
+            restored.apply(RecallCompletion(file_id, recalled_at))
+    for deferral in present.recall_deferrals.values():
+        if bounds.searchsorted(deferral.file_id, "right") % 2:
+            restored.apply(deferral)
+    for charge in present.recall_charges.values():
+        restored.apply(charge)
+
+
+def _keep_damage(restored: ClusterState, present: ClusterState) -> None:
+    """A damaged output would otherwise look whole until its agents have inspected it again."""
+    damaged_states = ReplicaState.DAMAGED.value, ReplicaState.UNRECOVERABLE.value
+    for columns in present.files.iterate_columns():
+        for file_id in columns["file_id"][columns["is_durable"] & np.isin(columns["state"], damaged_states)].tolist():
+            for replica in present.files.list_replicas(file_id):
+                if (
+                    restored.files.get_replica(file_id, replica.site) == replace(replica, state=ReplicaState.SEALED)
+                    and replica.is_damaged
+                ):
+                    restored.apply(replica)
+
+
 def _keep_replicas_under_maintenance(restored: ClusterState, present: ClusterState) -> None:
     """Recalls then need not wait until the search has listed those servers' cached files."""
     bounds = _list_common_id_bounds(restored, present)
@@ -100,8 +132,6 @@ def _keep_replicas_under_maintenance(restored: ClusterState, present: ClusterSta
             is_archive_file = bisect.bisect_right(bounds, replica.file_id) % 2
             if is_archive_file and replica.is_readable and replica.layout_id in restored.layouts:
                 restored.apply(replica)
-                if recalled_at := present.files.get_recall_time(replica.file_id):
-                    restored.apply(RecallCompletion(replica.file_id, recalled_at))
 
 
 def _keep_nameless_outputs(restored: ClusterState, present: ClusterState) -> None:

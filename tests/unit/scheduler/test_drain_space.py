@@ -1,4 +1,4 @@
-"""Drains in a full cache."""
+"""The space that drains and other users' saves must leave."""
 
 import pytest
 
@@ -6,6 +6,7 @@ from costage.model.identity import Identity
 from costage.model.jobs import JobKind
 from costage.model.records import UserPolicy
 from costage.protocol.admin_api import SetDraining, SetUserPolicy
+from costage.protocol.user_api import GetQuota
 from costage.testbed import Server, Site
 from tests.unit.scheduler.test_draining import drain_servers
 
@@ -40,3 +41,13 @@ def test_drain_waits_for_a_job_whose_output_size_needs_the_server(create_model, 
     assert hazards == [f"the --output-size of 1 jobs, such as job {job_id}, needs the draining servers"] * is_blocked
     model.wait_for_state(job_id, "completed")
     drain_servers(model, ("server-archive-0",))
+
+
+def test_default_quota_excludes_what_jobs_of_other_users_reserve(create_model):
+    model = create_model(
+        {"a": 1}, sites=(Site("archive", 0, (Server(3, 10**9),)), Site("east", 20, (Server(3, 10**9),)))
+    )
+    for user in ("ada", "bob"):
+        model.submit("/data/a", user=user, runtime=100, output_size=4 * 10**8)
+    quota = model.call(GetQuota(), Identity("carol"))
+    assert 0 < quota.output_quota <= quota.free_output_size - 8 * 10**8

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from costage.model.errors import ConflictError
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
-from costage.model.records import Removal
+from costage.model.records import RecallDeferral, Removal
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.model.state import ClusterState
 from costage.model.tasks import encode_task_set, list_unfinished_tasks
@@ -87,3 +87,12 @@ async def test_later_job_in_a_segment_stays(states, monkeypatch):
     await backup.load_later_jobs(None, restored, present)
     keep_present_outputs(restored, present)
     assert restored.jobs == expected
+
+
+def test_later_recall_keeps_its_window_and_its_charge(states):
+    restored, present = states
+    present.apply(RecallDeferral(0))
+    keep_present_outputs(restored, present)
+    assert restored.files.get_recall_time(0) == present.files.get_recall_time(0) is not None
+    assert restored.recall_charges == present.recall_charges != {}
+    assert list(restored.recall_deferrals) == [0]

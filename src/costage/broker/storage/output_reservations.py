@@ -52,6 +52,9 @@ class OutputReservations:
         """Return whether the job's outputs and open uploads are within its reservation."""
         return 0 < self._get_used_size(job) <= (job.spec.output_size or 0)
 
+    def sum_other_reservations(self, user: str) -> int:
+        return self._user_sizes.total() - self._user_sizes[user]
+
     def get_reserved_size(self, user: str, excluded_job_id: int | None = None) -> int:
         return self._user_sizes[user] - self._reservations.get(excluded_job_id, ("", 0))[1]
 

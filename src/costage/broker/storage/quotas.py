@@ -29,6 +29,7 @@ def _get_default_headroom(context: BrokerContext, user: str, uploading_size: int
         return math.inf
     sizes = [max(get_output_allowance(context, site.name, with_lost_servers=True), 0) for site in context.config.sites]
     free_size = min(sum(sizes) // OUTPUT_SITE_COUNT, sum(sizes) - max(sizes)) + uploading_size
+    free_size -= context.output_reservations.sum_other_reservations(user)
     used_size = context.namespace.get_output_size(user) + BLOCK_OVERHEAD * context.namespace.count_outputs(user)
     return max(MAX_AVAILABLE_FRACTION * (used_size + free_size) - used_size, 0)
 
