@@ -29,6 +29,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files` |
 | K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
+| copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`, since [its disk may be old](bug-tape-first-reads-logged-as-lost.md). Nothing is read twice. | `test_reboot_does_not_make_first_reads_count_as_lost_copies` |
 | outside 9 | Only one file is requested while a remote recall command calls every file missing. The intact file fails until a retry; [a bad file looks the same](tape-limits.md). | `test_lost_namespace_of_a_recall_command_fails_no_lone_file` |
 | K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | `test_search_without_any_later_state_ends_on_full_disks` |
 | K54 | Open, replaced outputs exceed a quarter of a site, their reader reaches no agent for 5 minutes, or both of their sites are lost in turn. Their reads fail. | `test_open_replaced_outputs_may_exceed_a_quarter_of_a_site` |
@@ -41,11 +42,10 @@ None has a test yet.
 
 | Id | Trigger and effect |
 | --- | --- |
-| K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. |
+| K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. [No promise covers these](security-limits.md). |
 | K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, and a forwarded connection has no reservation. See also [speed](#speed). |
 | K39 | Submission accepts `--memory 9TB` at a Slurm site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
 | K42 | A job on thousands of small cold files was told 18 s, and waited 91 s on a loaded machine. |
-| copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`: its disk may be old. |
 
 ## Leads
 

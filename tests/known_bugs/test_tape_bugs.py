@@ -1,5 +1,9 @@
-"""Faults of a file and of the tape service that give the same replies."""
+"""Different faults that look the same to a mover."""
 
+import contextlib
+
+from costage.mover.ledger import Ledger
+from costage.store.disk_marker import remove_marker
 from tests.known_bugs.support import check_promise, mark_known_bug
 from tests.unit.test_tape import UNKNOWN_ERROR_SCRIPT, classify_read, open_script_drive
 
@@ -17,3 +21,13 @@ def test_lost_namespace_of_a_recall_command_fails_no_lone_file(tmp_path):
     drive = open_script_drive(tmp_path, 'cat "unmounted$1"')
     outcomes = [classify_read(drive, "/intact") for _ in range(3)]
     check_promise("deferred" in outcomes, outcomes)
+
+
+@mark_known_bug("copies_lost")
+def test_reboot_does_not_make_first_reads_count_as_lost_copies(tmp_path):
+    with contextlib.closing(Ledger(tmp_path / "ledger.sqlite")) as ledger:
+        ledger.start_marker()
+        assert ledger.has_latest_read(ledger.list_entries())
+    remove_marker(tmp_path)  # A reboot clears shared memory.
+    with contextlib.closing(Ledger(tmp_path / "ledger.sqlite")) as ledger:
+        check_promise(ledger.has_latest_read(ledger.list_entries()), "an intact ledger counts as possibly old")
