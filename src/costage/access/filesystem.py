@@ -23,6 +23,7 @@ from fsspec.utils import isfilelike, stringify_path
 from costage.access.entries import get_modification_time
 from costage.access.fsspec_caches import refuse_interrupted_commit
 from costage.access.fsspec_wrappers import wrap_codecs
+from costage.access.uproot_sources import register_source_reducer
 from costage.client.client import Client
 from costage.client.copying import Copy, copy_file, describe_incomplete_output, download_file, request_recalls
 from costage.client.reservation_monitor import refuse_read
@@ -206,6 +207,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         super().__init__(**options)
+        register_source_reducer()
         self._client = Client(config, site, token, timeout=wait_timeout, allow_incomplete=allow_incomplete)
         self._wait_timeout = wait_timeout
         self._content_ids: OrderedDict[str, int] = OrderedDict()

@@ -1,0 +1,42 @@
+"""A pickled uproot tree keeps the version of its file."""
+
+import copy
+import pickle
+
+import numpy
+import pytest
+import uproot
+
+import costage
+from tests.programs import INTERFACE_TOPOLOGY
+
+URL = "costage:///outputs/demo/events.root"
+
+
+@pytest.fixture(scope="module")
+def topology():
+    return INTERFACE_TOPOLOGY
+
+
+def write_events(path, value):
+    with uproot.recreate(path, compression=None) as file:
+        file.mktree("Events", {"x": "int64"}).extend({"x": numpy.full(1000, value)})
+
+
+def read_first_value(pickled_tree):
+    return int(pickle.loads(pickled_tree)["x"].array(library="np")[0])
+
+
+def test_tree_in_another_process_reads_its_version_or_raises(testbed, tmp_path):
+    def pickle_trees():
+        for path in paths:
+            write_events(path, 1)
+        return [pickle.dumps(copy.deepcopy(uproot.open(path)["Events"])) for path in paths]
+
+    paths = [URL, str(tmp_path / "local.root")]
+    remote_tree, local_tree = testbed.run_function("east", pickle_trees)
+    assert read_first_value(local_tree) == 1 and b"costage.access" not in local_tree
+    assert testbed.run_function("east", read_first_value, remote_tree) == 1
+    testbed.run_function("east", write_events, URL, 2)
+    with pytest.raises(costage.ConflictError):
+        testbed.run_function("east", read_first_value, remote_tree)
