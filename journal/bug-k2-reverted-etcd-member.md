@@ -14,8 +14,11 @@ while it waits, and replaces it.
 
 **Test.** `tests/cluster/test_old_disks.py`, which starts etcd on an old disk without its launcher.
 
-**Cost.** One round trip in a failover, and about 5 s if fewer than half of the sites answer. A single try on the open
+**Cost.** One round trip in a failover. While fewer than half of the sites answer, lookups and the new broker wait. At first they went on after 5 s, and so
+trusted a reverted member (`tests/unit/test_peer_statuses.py`). A single try on the open
 connections was not enough: TCP delayed them for longer than etcd needed for its election.
+
+**A wrong guess.** A broker's uncommitted position was thought to block lookups. Its position advances only after the commit.
 
 **What no fix can cover.** Sites A and B commit a delta while C is cut off. A then fails, and every process of B is reverted. B and C
 are now bit for bit in a state that also arises if B was merely paused and A failed before that delta. In that case they must

@@ -9,3 +9,6 @@ absent, and did not vote.
 it, since Raft is safe among those whatever their positions.
 
 **Test.** `tests/unit/test_etcd_launcher.py`: `test_confirmed_member_joins_an_etcd_that_has_had_no_quorum_since_its_start`.
+
+**A related delay.** If the other two members ran but could not reach each other, a restarted one waited 20 s for their election before it voted. That wait
+only protects a disk that may be old, so a confirmed one now tries once: `test_only_a_disk_that_may_be_old_waits_for_an_election_of_the_others`.

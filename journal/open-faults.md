@@ -51,7 +51,6 @@ None has a test yet.
 
 Models found these by reading, or saw them once. None has been tried.
 
-- A lookup may trust a reverted etcd member if fewer than half of the sites answer in 5 s. A broker's uncommitted position may block lookups.
 - The timeouts of silent movers and sites restart at each failover.
 
 ## Checks

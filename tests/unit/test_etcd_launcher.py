@@ -251,3 +251,11 @@ async def test_status_follows_the_entries_that_etcd_receives_before_it_serves(la
 
     launcher._catch_up = receive_entry
     await asyncio.wait_for(launcher.prepare_disk(), 60)
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+async def test_only_a_disk_that_may_be_old_waits_for_an_election_of_the_others(launcher, others, is_confirmed):
+    launcher.guard.confirm_disk = lambda: is_confirmed
+    launcher._fetch_member_lists = AsyncMock(return_value=[[service._Member()]] * 2)
+    others.transact = AsyncMock(side_effect=[UnavailableError("no leader"), None])
+    assert await launcher._commit_barrier() is not is_confirmed

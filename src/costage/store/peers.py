@@ -53,7 +53,10 @@ class PeerClient:
         return {peer: status for peer, status in zip(self.peers, statuses, strict=True) if status}
 
     async def collect_site_statuses(self, own_site: str) -> dict[ProcessConfig, PeerStatus]:
-        """Like `collect_statuses`, but return once `own_site` and a majority of the sites have answered."""
+        """Like `collect_statuses`, but return once `own_site` and a majority of the sites have answered.
+
+        Raise UnavailableError if fewer than half do: the others may have deltas that a reverted etcd member has lost.
+        """
 
         async def ask_site(site: str) -> None:
             peers = [peer for peer in self.peers if peer.site == site]
@@ -76,8 +79,10 @@ class PeerClient:
             finally:
                 for pending in tasks.values():
                     pending.cancel()
-            if 2 * count_answering_sites() >= len(sites) or time.monotonic() > deadline:
+            if 2 * count_answering_sites() >= len(sites):
                 return statuses
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"only {count_answering_sites()} of {len(sites)} sites tell their latest delta")
             await asyncio.sleep(_RETRY_INTERVAL)
 
     async def fetch_environments(self, peer: ProcessConfig) -> dict[bytes, bytes]:

@@ -288,7 +288,8 @@ class MemberLauncher:
         If so, a majority without this member holds every entry that it ever acknowledged, so an old disk is no worse
         than a slow one.
         """
-        deadline = time.monotonic() + _QUORUM_TIMEOUT
+        # A confirmed disk may as well vote, and the others may be unable to reach each other.
+        deadline = time.monotonic() + (0 if self.guard.confirm_disk() else _QUORUM_TIMEOUT)
         # A majority that runs may still be electing a leader.
         while 2 * sum(map(bool, await self._fetch_member_lists())) > len(self._config.etcd):
             with contextlib.suppress(UnavailableError):
