@@ -6,7 +6,7 @@ outputs stayed at one site.
 **Cause.** Only the leader's memory had the start of a server's silence, or of its refusal to write.
 
 **Fix.** The server's record has both durations, committed in tenths of the timeout, and the next leader continues from them. A start time was
-rejected: after an outage of the whole cluster, every server would count as lost at once. The timeouts of silent movers and sites still restart at a
-failover, which delays a recall or a requeue but exposes no output.
+rejected: after an outage of the whole cluster, every server would count as lost at once. `Silence` records do the same for agents and movers,
+whose restarted timeouts delayed requeues and recalls.
 
 **Test.** `tests/unit/scheduler/test_lost_servers.py`, whose first test failed before the fix. It covers silence, not refused writes.

@@ -51,7 +51,6 @@ None has a test yet.
 
 Models found these by reading, or saw them once. None has been tried.
 
-- The timeouts of silent movers and sites restart at each failover.
 
 ## Checks
 

@@ -58,7 +58,8 @@ class BrokerContext:
 
     def begin_term(self, now: float) -> None:
         self.started_at = now
-        """When this broker became the leader; every timeout restarts then."""
+        """When this broker became the leader; a timeout without a record restarts then."""
+        self._earlier_silences = dict(self.state.silences)
         self.agent_report_times: dict[str, float] = {}
         self.agent_reports: dict[str, AgentReport] = {}
         """The latest report of each site, from its agent or from a deputy."""
@@ -162,6 +163,20 @@ class BrokerContext:
         layouts = self.servers.list_active_layouts(site)
         has_up_layout = any(self.servers.unavailable.isdisjoint(layout.servers) for layout in layouts)
         return is_settled and has_up_layout and self.is_storage_managed(now, site)
+
+    def get_silence_start(self, now: float, process_name: str, report_time: float | None) -> float:
+        """`report_time` is that of the latest report of an agent or a mover to this leader."""
+        if report_time is not None:
+            return report_time
+        record = self._earlier_silences.get(process_name)
+        # The process may have returned while no broker led, or since the backup of a restored state.
+        if record is None or self.state.recoveries or now - self.started_at < SILENCE_TIMEOUT:
+            return self.started_at
+        return self.started_at - record.duration
+
+    def measure_site_silence(self, now: float, site: str) -> float:
+        name = next((agent.name for agent in self.config.agents if agent.site == site), "")
+        return now - self.get_silence_start(now, name, self.agent_report_times.get(site))
 
     def is_timed_out(self, now: float, process_name: str, silent_since: float) -> bool:
         """Return whether a silent block server or mover counts as lost."""

@@ -15,6 +15,7 @@ from costage.broker.jobs.reasons import Reason
 from costage.broker.overview import OverviewBuilder
 from costage.broker.request_guard import RequestGuard
 from costage.broker.scheduler import Scheduler
+from costage.broker.silences import record_silences
 from costage.broker.storage.deputies import DeputyTable
 from costage.broker.storage.draining import DrainMonitor
 from costage.broker.storage.durability import OutputRepairer
@@ -148,6 +149,7 @@ class BrokerCore:
         self.catalog_changes.handle_tick()
         self._locks.handle_tick(now)
         self._servers.handle_tick(now)
+        record_silences(self.context, now)
         self._maintenance.handle_tick(now)
         self._migrator.handle_tick(now)
         self._restripes.handle_tick(now)

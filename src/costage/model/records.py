@@ -396,6 +396,13 @@ class SharedPaths(Record, frozen=True):
     paths: tuple[str, ...]
 
 
+class Silence(Record, frozen=True):
+    """A lower bound of the time for which active brokers have had no report from an agent or a mover."""
+
+    process_name: str
+    duration: float
+
+
 class DiscardedResult(Record, frozen=True):
     """The user has removed outputs of an unfinished attempt, so its empty directory refuses no selection."""
 

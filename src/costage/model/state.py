@@ -32,6 +32,7 @@ from costage.model.records import (
     Restripe,
     Server,
     SharedPaths,
+    Silence,
     StaleCatalog,
     Upload,
     UserPolicy,
@@ -51,6 +52,7 @@ Change = (
     | JobStatus
     | Layout
     | Maintenance
+    | Silence
     | MeasuredCost
     | Output
     | OutputTombstone
@@ -148,6 +150,7 @@ class ClusterState:
         self.removed_contents: dict[int, RemovedContent] = {}
         self.pending_outputs: dict[int, PendingOutput] = {}
         self.outputs: dict[str, Output] = {}
+        self.silences: dict[str, Silence] = {}
         self.discarded_results: dict[int, DiscardedResult] = {}
         self.shared_paths: dict[str, SharedPaths] = {}
         self.user_policies: dict[str, UserPolicy] = {}
@@ -182,6 +185,7 @@ class ClusterState:
             "Output": self.outputs,
             "OutputTombstone": self.output_tombstones,
             "DiscardedResult": self.discarded_results,
+            "Silence": self.silences,
             "SharedPaths": self.shared_paths,
             "UserPolicy": self.user_policies,
             "Job": self.jobs,

@@ -45,3 +45,30 @@ def test_contact_restarts_the_timeout(model):
         assert list_states(model) == {ServerState.UNREACHABLE}
         set_stopped_servers(model, set())
         model.advance(5)
+
+
+@pytest.mark.parametrize("has_returned", [False, True])
+def test_failovers_do_not_restart_the_timeout_of_a_silent_site(model, has_returned):
+    job_id = model.submit("/data/a", runtime=10 * TIMEOUT, files_per_task=1)
+    model.advance_until(lambda: model.state.job_statuses[job_id].is_launched)
+    model.unreachable.add(model.get_job(job_id).site)
+    run_terms(model, 2)
+    assert model.get_job(job_id).attempt == 0
+    if has_returned:
+        model.unreachable.clear()
+    run_terms(model, 2)
+    assert model.get_job(job_id).attempt == (0 if has_returned else 1)
+
+
+def test_failovers_do_not_restart_the_timeout_of_a_silent_mover(model):
+    def list_movers():
+        return {recall.mover for recall in model.state.recalls.values() if recall.mover}
+
+    model.submit("/data/a")
+    model.advance_until(list_movers)
+    (mover,) = list_movers()
+    del model.drives[mover]
+    run_terms(model, 2)
+    assert list_movers() == {mover}
+    run_terms(model, 2)
+    assert mover not in list_movers()

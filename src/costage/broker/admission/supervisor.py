@@ -140,7 +140,7 @@ class Replanner:
 
     def _enforce_time_limit(self, now: float, booking: Booking, started_at: float) -> None:
         job, context = booking.job, self._context
-        silence = now - context.agent_report_times.get(booking.plan.site, context.started_at)
+        silence = context.measure_site_silence(now, booking.plan.site)
         text, limit = describe_silence(context, now, booking.plan.site).text, format_duration(job.time_limit)
         if job.spec.kind is JobKind.RESERVE:
             if now >= started_at + job.time_limit:

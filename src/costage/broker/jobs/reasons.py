@@ -50,7 +50,7 @@ class Assessment(NamedTuple):
 
 
 def describe_silence(context: BrokerContext, now: float, site: str) -> WaitReason:
-    silence = now - context.agent_report_times.get(site, context.started_at)
+    silence = context.measure_site_silence(now, site)
     return WaitReason(
         WaitCause.SITE_UNREACHABLE, f"the agent of {site} has not reported for {format_duration(silence)}"
     )

@@ -268,7 +268,8 @@ class RecallDispatcher:
         self._complete_sealed_recalls(now)
         for queue in self._tape.list_queues():
             for mover in queue.list_movers():
-                is_lost = context.is_timed_out(now, mover, context.mover_report_times.get(mover, context.started_at))
+                silent_since = context.get_silence_start(now, mover, context.mover_report_times.get(mover))
+                is_lost = context.is_timed_out(now, mover, silent_since)
                 for file_id in queue.files if is_lost else ():
                     if (recall := self._recalls[file_id]).mover == mover:
                         context.apply(replace(recall, mover=None, cause=RecallCause.COPIES_LOST))
