@@ -15,7 +15,7 @@ while it waits, and replaces it.
 **Test.** `tests/cluster/test_old_disks.py`, which starts etcd on an old disk without its launcher.
 
 **Cost.** One round trip in a failover. While fewer than half of the sites answer, lookups and the new broker wait. At first they went on after 5 s, and so
-trusted a reverted member (`tests/unit/test_peer_statuses.py`). A single try on the open
+trusted a reverted member (`tests/unit/test_lost_deltas.py`). A single try on the open
 connections was not enough: TCP delayed them for longer than etcd needed for its election.
 
 **A wrong guess.** A broker's uncommitted position was thought to block lookups. Its position advances only after the commit.

@@ -168,6 +168,8 @@ class StateFollower:
             async with asyncio.timeout(timeout):
                 if head := await asyncio.shield(self._next_head_read):
                     await self.wait_until(lambda: not self.logged.position.precedes(head))
+                    # The block servers may have outlived all control state. The first delta begins their search.
+                    await self.wait_until(lambda: not with_outputs or self.logged.position.sequence > 0)
                     await self.wait_until(lambda: not self.namespace.get_stale_kinds())
                     await self.wait_until(lambda: not (with_outputs and self.state.is_searching_outputs))
                     return

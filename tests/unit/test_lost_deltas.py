@@ -1,4 +1,4 @@
-"""Which answers of the other sites can confirm that etcd has lost no delta."""
+"""What can confirm that etcd has lost no delta."""
 
 from unittest.mock import AsyncMock, Mock
 
@@ -7,6 +7,8 @@ import pytest
 from costage.model.errors import UnavailableError
 from costage.protocol.store_api import PeerStatus, Position
 from costage.store import peers
+from costage.store.follower import StateFollower
+from costage.store.log import LoggedState
 
 
 async def test_minority_of_the_sites_does_not_confirm_the_latest_delta(monkeypatch):
@@ -18,3 +20,13 @@ async def test_minority_of_the_sites_does_not_confirm_the_latest_delta(monkeypat
         await client.collect_site_statuses("east")
     statuses["west"] = PeerStatus(Position(1, 2), True, 0)
     assert statuses["west"] in (await client.collect_site_statuses("east")).values()
+
+
+async def test_empty_log_does_not_confirm_that_there_are_no_outputs(tmp_path):
+    follower = StateFollower(Mock(), Mock(data_directory=tmp_path))
+    follower.logged, follower.namespace = LoggedState(), Mock(get_stale_kinds=set)
+    follower.state, follower._read_head = follower.logged.state, AsyncMock(return_value=Position())
+    with pytest.raises(UnavailableError):
+        await follower.synchronize(0.1)
+    follower.logged.position = Position(1, 1)
+    await follower.synchronize(60)
