@@ -27,6 +27,15 @@ def run_costage(testbed, tmp_path):
     return run_command
 
 
+def test_quota_listing_has_a_user_with_only_a_token(testbed, run_costage):
+    def list_sizes():
+        return {row["user"]: row["output_size"] for row in json.loads(run_costage("admin quota --json", user="admin"))}
+
+    assert "alice" not in list_sizes()
+    run_costage("put - /outputs/alice/a", input="data", env={"BEARER_TOKEN": testbed.issue_token(Identity("alice"))})
+    assert list_sizes().get("alice") == 4
+
+
 def test_shared_directory_is_readable_only_by_its_grantees(testbed, run_costage):
     root = "/outputs/demo/result"
     for path in (f"{root}/a", f"{root}2/a"):

@@ -8,6 +8,8 @@ import msgspec
 
 from costage.cli._output import print_json, print_message, print_table
 from costage.cli.admin._options import add_config_option, open_admin_session, validate_name
+from costage.client.client import Client
+from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
 from costage.model.errors import UsageError
 from costage.model.records import UserPolicy
 from costage.model.units import format_size, parse_size
@@ -31,6 +33,12 @@ def _format_quota(size: int | None, default_size: int | None, unset_text: str = 
     return unset_text if default_size is None else f"{format_size(default_size)} ({_DEFAULT})"
 
 
+def _list_output_owners(session: Session) -> tuple[str, ...]:
+    """A user needs only a token, and no entry in the configuration."""
+    client = Client(session.config_path, session.site, session.token, timeout=DEFAULT_CALL_TIMEOUT)
+    return tuple(Path(entry.path).name for entry in client.list_directory("/outputs"))
+
+
 @click.command("quota")
 @click.argument("user", required=False)
 @add_config_option
@@ -50,7 +58,7 @@ def command(
         raise click.UsageError("Missing argument 'USER'.")
     session = open_admin_session(config_path)
     users: tuple[str, ...] = () if user is None else (validate_name("user", user),)
-    status = session.call(GetClusterStatus(users))
+    status = session.call(GetClusterStatus(users or _list_output_owners(session)))
     known_policies = {policy.user: policy for policy in status.user_policies}
     policies = [known_policies.get(name) or UserPolicy(name) for name in users or status.output_sizes]
     if changes:
