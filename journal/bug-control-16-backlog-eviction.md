@@ -40,3 +40,6 @@ So a stream of jobs on retained files can keep a claimant waiting for up to half
 **What no fix can cover.** If outputs or lost disks leave less space than the retained files take, or overlapping datasets fit
 in no order, some file must go, and a second recall within its window is forbidden. The same holds for a retained file that
 no job needs yet (K52): keeping it would only make the present reader wait instead of a possible later one.
+
+Never evicting does not help the waiting job where datasets fit in no order. Without an eviction no job starts before the window ends, and with one
+only its victim waits that long.

@@ -47,11 +47,6 @@ None has a test yet.
 | K39 | Submission accepts `--memory 9TB` at a Slurm site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
 | K42 | A job on thousands of small cold files was told 18 s, and waited 91 s on a loaded machine. |
 
-## Leads
-
-Models found these by reading, or saw them once. None has been tried.
-
-
 ## Checks
 
 [Promise coverage](promise-coverage.md) lists what was checked. The [latest long history](history-on-one-machine.md) was not clean.
