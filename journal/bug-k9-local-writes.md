@@ -31,3 +31,6 @@ tested with a substitute for the engine's socket.
 **What remains.** Two tasks that miss a cache and fill it make the same system calls as two that overwrite a result, so a result in
 a cache's location is lost unless correct programs fail too. So is one that is overwritten under a lock, like a counter. Without
 root, no interface attributes a daemon's write.
+
+**Regression.** Jobs with `--output` failed if all tasks rewrote a status marker in the original directory. Their results are declared,
+so such a file now counts only if its writer reads it back (`test_undeclared_file_may_be_overwritten_unless_it_is_read_back`).

@@ -146,7 +146,8 @@ def test_workers_that_overwrite_each_other_fail_the_job(run_script, write):
         ("path=$(printf 'd/%.0s' $(seq 257)); mkdir -p $path; cat $COSTAGE_FILE_LIST > $path/result.txt", []),
         ("cat $COSTAGE_FILE_LIST > .result", []),
         ("tee tables/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
-        ("tee $COSTAGE_SUBMIT_DIRECTORY/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
+        ("exec > sum.txt; cd -P tables; tee rows.csv < $COSTAGE_FILE_LIST", ["--output=sum.txt"]),
+        ("tee $COSTAGE_SUBMIT_DIRECTORY/rows.txt < $COSTAGE_FILE_LIST > sum.txt", ["--output=*.txt"]),
     ],
 )
 def test_consecutive_tasks_that_overwrite_a_file_fail_the_job(run_script, tmp_path, tmp_path_factory, script, options):
@@ -160,6 +161,16 @@ def test_consecutive_tasks_that_overwrite_a_file_fail_the_job(run_script, tmp_pa
 def test_runs_of_a_single_task_that_overwrite_a_local_file_fail_the_job(run_script):
     result = run_script("md5sum < {file} > sum")
     assert result.returncode == 1 and "overwrote or removed 'sum'" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("text", "program", "expected_status"), [("{index}", "ls", 0), ("1", "cat", 0), ("{index}", "cat", 1)]
+)
+def test_undeclared_file_may_be_overwritten_unless_it_is_read_back(run_script, text, program, expected_status):
+    script = "exec > sum; cd $COSTAGE_SUBMIT_DIRECTORY; until [ {index} = 0 -o -e 0 ]; do sleep 0.05; done; "
+    script += f"echo {text} > marker; touch {{index}}; until [ -e 1 ]; do sleep 0.05; done; {program} marker"
+    result = run_script(script, "--output=sum", worker_count=2)
+    assert result.returncode == expected_status == ("overwrote 'marker'" in result.stderr), result.stderr
 
 
 def test_retried_task_does_not_overwrite_a_finished_tasks_file(run_script, run_costage, tmp_path):

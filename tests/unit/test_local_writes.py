@@ -31,7 +31,7 @@ BARRIER = "touch ready$I; until test -e ready0 -a -e ready1; do sleep 0.01; done
 class TracedJob:
     def __init__(self, root):
         self.directory, self.job_root, self.submitted_at = root / "submit", root / "jobs", time.time() - 1
-        self.workers, self.original_digests = [], {}
+        self.workers, self.original_digests = [], None
         for path in (self.directory, self.job_root, root / "linked", root / "unrelated"):
             path.mkdir()
         (self.directory / "link").symlink_to(root / "linked")

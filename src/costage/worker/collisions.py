@@ -96,18 +96,22 @@ class TaskWrites:
         paths = _iterate_locked_paths() if self._process_id != os.getpid() else ()
         return any(_LOCK_NAME.search(path) or self._records.was_locked(path) for path in paths)
 
-    def _select_protected_tasks(self, path: str, tasks: bytes) -> bytes:
-        kind = self.classify_file(path)
-        if kind is FileKind.TEMPORARY:
-            return encode_task_set(filter(self._records.is_running, decode_task_set(tasks)))
-        return tasks if kind is FileKind.RESULT else b""
+    def check_read(self, path: str) -> None:
+        """Raise if another task has replaced what this one wrote to `path`."""
+        with self._records.lock_record(path) as record, contextlib.suppress(FileNotFoundError):
+            if (digest := record.replaced_digests.get(self._index)) and hash_prefix(path, _read_size(path)) != digest:
+                raise OverwriteError(
+                    f"another task overwrote {self.format_name(path)!r} before this one read it back: "
+                    "put {index} in the file's name, and submit the job again"
+                )
 
     def _find_concurrent_writers(self, record: FileRecord, path: str, mode: WriteMode) -> set[int]:
         keeps_content = mode in (WriteMode.APPEND, WriteMode.UPDATE)
         tasks = {index for index, appends in record.open_tasks.items() if not (appends and keeps_content)}
         tasks.discard(self._index)
         is_exempt = tasks and (
-            self.classify_file(path) is FileKind.CACHE or (keeps_content and _is_sqlite_database(path))
+            self.classify_file(path) in (FileKind.CACHE, FileKind.UNDECLARED)
+            or (keeps_content and _is_sqlite_database(path))
         )
         return set() if is_exempt else tasks
 
@@ -140,6 +144,8 @@ class TaskWrites:
             size = status.st_size if status and stat.S_ISREG(status.st_mode) else 0
             if status and size and mode is not WriteMode.APPEND and not record.writers:
                 self._require_known_writer(operation, status)
+            if mode in (WriteMode.REPLACE, WriteMode.REMOVE):
+                record.replaced_digests.pop(self._index, None)
             other_writers = subtract_task_set(record.writers, self._own_task)
             if other_writers and record.replacing_task != self._index:
                 record.replacing_task = None
@@ -147,7 +153,7 @@ class TaskWrites:
                 if not is_unsaved:
                     record.writers = b""
                 elif is_open or mode is not WriteMode.APPEND:
-                    self._protect_content(record, operation, self._select_protected_tasks(path, other_writers), is_open)
+                    self._protect_content(record, operation, other_writers, is_open)
             previous_writers, record.writers = record.writers, unite_task_sets(record.writers, writers)
             if mode is WriteMode.REMOVE:
                 record.writers = subtract_task_set(record.writers, self._own_task)
@@ -159,11 +165,20 @@ class TaskWrites:
 
     def _protect_content(self, record: FileRecord, operation: FileOperation, writers: bytes, is_open: bool) -> None:
         path, is_update = operation.path, operation.mode is WriteMode.UPDATE
+        if (kind := self.classify_file(path)) is FileKind.CACHE:
+            writers = b""
+        elif kind is not FileKind.RESULT:
+            writers = encode_task_set(filter(self._records.is_running, decode_task_set(writers)))
         if not writers or (not (size := _read_size(path)) and not is_open):
             record.writers = encode_task_set(record.open_tasks)
             return
         # Two descriptors without O_APPEND write over each other, so any growth may then have destroyed data.
         digest, may_grow = hash_prefix(path, size), is_update and not is_open
+        if kind is FileKind.UNDECLARED:
+            if not is_update:
+                digests = {index: record.replaced_digests.get(index, digest) for index in decode_task_set(writers)}
+                record.writers, record.replaced_digests = writers, digests
+            return
         content = ExpectedContent(self._records.attempt, os.fsencode(path), writers, size, digest, is_update, may_grow)
         self._records.add_expected_content(self._index, content)
         record.replacing_task = self._index

@@ -6,12 +6,13 @@ import itertools
 import os
 import re
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from costage.client.counters import COUNTER_DIRECTORY_VARIABLE
 from costage.model.processes import read_process_file
 from costage.worker.file_operations import is_below, resolve_path
 from costage.worker.mount import MOUNT_PREFIX
+from costage.worker.outputs import is_output_name
 
 _MAX_SEARCHED_ENTRY_COUNT = 100_000
 _SQLITE_SUFFIX = re.compile(r"-(journal|wal|shm)$")
@@ -25,6 +26,8 @@ class FileKind(enum.Enum):
     RESULT = enum.auto()
     TEMPORARY = enum.auto()
     """Its data counts only while its writer's command runs."""
+    UNDECLARED = enum.auto()
+    """No result of a job with `--output`. Its data counts only if its writer reads it back."""
     CACHE = enum.auto()
 
 
@@ -41,9 +44,12 @@ def _resolve_paths(paths: Iterable[str | None]) -> list[str]:
 
 
 class SubmitTree:
-    def __init__(self, directory: str, job_root: str) -> None:
+    def __init__(self, directory: str, job_root: str, output_globs: Sequence[str] = ()) -> None:
         """`job_root` holds the supervisors' files, and may be below `directory`."""
         self.root = os.path.realpath(directory)
+        self.linked_paths: list[str] = []
+        """With `--output`, the real paths to which the links of a task's directory lead."""
+        self._output_globs = output_globs
         excluded = ["/proc", "/sys", os.path.realpath(job_root)]
         self._excluded_directories = [path for path in excluded if not is_below(self.root, path)]
         self._link_results: dict[str, bool] = {}
@@ -67,7 +73,17 @@ class SubmitTree:
         is_program_state = any(path.startswith(os.path.join(home, ".")) for home in homes)
         if (is_program_state or _CACHE_NAME.search(os.path.relpath(parent, self.root))) and not self.is_visible(path):
             return FileKind.CACHE
-        return FileKind.TEMPORARY if self._is_in_directory(path, temporary_directories) else FileKind.RESULT
+        if self._is_in_directory(path, temporary_directories):
+            return FileKind.TEMPORARY
+        return FileKind.UNDECLARED if self._output_globs and not self._may_be_output(path) else FileKind.RESULT
+
+    def _may_be_output(self, path: str) -> bool:
+        names = os.path.basename(path), os.path.relpath(path, self.root)
+        return (
+            any(is_output_name(name, self._output_globs) for name in names)
+            or any(is_below(path, linked_path) for linked_path in self.linked_paths)
+            or (not is_below(path, self.root) and self.is_visible(path))
+        )
 
     def _is_in_directory(self, path: str, directories: list[str]) -> bool:
         """Subdirectories of one that holds the submit directory may have results too, and so may a link's target."""

@@ -26,6 +26,8 @@ class FileRecord(msgspec.Struct):
     """For each task that may have the file open for writing, whether all of its descriptors have O_APPEND."""
     replacing_task: int | None = None
     """The last writer, if it has an `ExpectedContent` for the other writers' data."""
+    replaced_digests: dict[int, bytes] = {}
+    """For an undeclared file, the SHA-256 of each running task's data that another task has replaced."""
 
 
 class ExpectedContent(msgspec.Struct, frozen=True):

@@ -63,9 +63,19 @@ def _iterate_moved_files(operation: FileOperation) -> Iterator[FileOperation]:
 
 
 class WriteTracer:
-    def __init__(self, records: WriteRecords, tree: SubmitTree, original_digests: dict[bytes, bytes]) -> None:
-        """Call this in the thread that starts the commands. With `original_digests`, reads are traced too."""
-        self.originals = OriginalOpens(records, original_digests)
+    def __init__(
+        self,
+        records: WriteRecords,
+        tree: SubmitTree,
+        original_digests: dict[bytes, bytes] | None,
+        linked_paths: list[bytes],
+    ) -> None:
+        """Call this in the thread that starts the commands. Unless `original_digests` is None, reads are traced too."""
+        self.originals = OriginalOpens(records, original_digests or {})
+        self._written_paths: set[str] = set()
+        self._read_names: set[bytes] = set()
+        """The last components of the paths whose reads are checked."""
+        tree.linked_paths = list(map(os.fsdecode, linked_paths))
         self._records = records
         self._tree = tree
         self._task_index = -1
@@ -85,7 +95,7 @@ class WriteTracer:
         for function in (self._receive_calls, self._watch_descriptors):
             threading.Thread(target=self._run_thread, args=[function], daemon=True).start()
         try:
-            self._listener = SystemCallListener(traces_reads=bool(original_digests))
+            self._listener = SystemCallListener(traces_reads=original_digests is not None)
             self._is_listening.set()
         except OSError as error:
             self._filter_error = str(error)
@@ -103,6 +113,7 @@ class WriteTracer:
                 self._run_results.close()
             self._run_results = RunResults()
         self._task_index, self._error, self._inspection_error = task_index, None, ""
+        self._written_paths, self._read_names = set(), self.originals.names.copy()
         started_at = time.time() - _TIMESTAMP_RESOLUTION
         try:
             with self._records.mark_running(task_index):
@@ -137,7 +148,7 @@ class WriteTracer:
         executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
         while True:
             call = self._listener.receive_call()
-            if call.thread_id == os.getpid() or reads_other_file(call, self.originals.names):
+            if call.thread_id == os.getpid() or reads_other_file(call, self._read_names):
                 self._listener.resume_call(call)
                 continue
             if event := self._execution_events.get(call.thread_id):
@@ -179,6 +190,8 @@ class WriteTracer:
         if not self._tree.may_contain(operation.path):
             return
         writes = TaskWrites(self._records, self._tree, self._task_index, call.thread_id)
+        if operation.mode is WriteMode.READ and operation.path in self._written_paths:
+            writes.check_read(operation.path)
         if operation.mode in (WriteMode.READ, WriteMode.MAP):
             return self.originals.record_operation(operation)
         if operation.mode is WriteMode.LOCK:
@@ -207,6 +220,9 @@ class WriteTracer:
         is_truncated = operation.mode is WriteMode.REPLACE and version and version[0]
         changes_version = not version or is_truncated or operation.source_path or operation.mode is WriteMode.REMOVE
         self.originals.record_operation(operation)
+        if operation.mode is WriteMode.REPLACE or not version:
+            self._written_paths.add(operation.path)
+            self._read_names.add(os.fsencode(os.path.basename(operation.path)))
         has_continued = self._execution_events[call.thread_id] = threading.Event()
         self._listener.resume_call(call)
         deadline = time.monotonic() + _EXECUTION_TIMEOUT
