@@ -69,3 +69,17 @@ def test_exclusion_reruns_all_tasks_after_an_overwrite_in_any_attempt(
         model.call(AgentReport(site, 0, jobs=(report,)))
         model.call(RetryJob(str(job_id), exclude=exclude), user)
     assert list_unfinished_tasks(model.state.jobs[job_id], model.state.job_statuses[job_id]) == expected_indexes
+
+
+def test_retry_waits_while_the_workers_of_a_silent_site_may_write_local_files(create_model):
+    model, user = create_model({"a": 2}), Identity("demo")
+    job_id = model.submit("/data/a", runtime=3000, time_limit=3600)
+    model.advance_until(lambda: model.state.job_statuses[job_id].is_launched)
+    model.unreachable.add("east")
+    model.call(CancelJob(str(job_id)), user)
+    model.advance(model.config.server_lost_timeout + 2)
+    with pytest.raises(ConflictError, match="may still write"):
+        model.call(RetryJob(str(job_id)), user)
+    model.unreachable.clear()
+    model.advance(2)
+    assert model.call(RetryJob(str(job_id)), user).state == "queued"

@@ -20,7 +20,7 @@ from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason
 from costage.broker.jobs.repetitions import check_repetition
-from costage.broker.jobs.retries import change_resources, exclude_files, require_unread_outputs
+from costage.broker.jobs.retries import change_resources, exclude_files, require_stopped_workers, require_unread_outputs
 from costage.broker.jobs.specs import (
     MAX_NAME_LENGTH,
     assign_files,
@@ -299,6 +299,7 @@ class JobRequests:
             )
         if status.has_lost_inputs:
             raise ConflictError(f"the restored backup lacks input files of job {job.job_id}: submit it again")
+        require_stopped_workers(self._context, now, job, status)
         self._check_queue_length(job.user)
         last_attempt = max(self._find_last_saving_attempt(job), status.last_lost_attempt)
         attribute_replaced_files(self._context, job, status)

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 
 from msgspec.structs import asdict, replace
 
@@ -22,6 +23,7 @@ from costage.model.tasks import (
     split_tasks,
     update_excluded_tasks,
 )
+from costage.model.units import format_duration
 from costage.protocol.job_api import ResourceChanges
 from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT, Namespace
 
@@ -35,6 +37,22 @@ def require_unread_outputs(context: BrokerContext, job: Job, status: JobStatus) 
     for reader_id, reader in context.state.job_statuses.items() if paths else ():
         if reader.state is JobState.RUNNING and (file_ids := paths.keys() & context.state.jobs[reader_id].file_ids):
             raise ConflictError(f"{paths[min(file_ids)]} is an input of job {reader_id}: retry when that has ended")
+
+
+def require_stopped_workers(context: BrokerContext, now: float, job: Job, status: JobStatus) -> None:
+    """Shares at a silent site run until their time limit, in the directory in which a retry would run too."""
+    if job.spec.files_per_task or job.spec.output_globs or status.attempt not in status.unreported_attempts:
+        return
+    remaining_time = (status.started_at or 0.0) + job.time_limit - now
+    if remaining_time > 0 and any(
+        site.name == status.site
+        and now - context.agent_report_times.get(site.name, -math.inf) > context.config.server_lost_timeout
+        for site in context.config.sites
+    ):
+        raise ConflictError(
+            f"the workers of job {job.job_id} may still write in its directory: retry it when the agent of "
+            f"{status.site} reports again, or in {format_duration(remaining_time)}"
+        )
 
 
 def change_resources(context: BrokerContext, job: Job, resources: ResourceChanges) -> Job:
