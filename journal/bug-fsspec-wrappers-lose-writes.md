@@ -14,6 +14,9 @@ rules for outputs apply. `blockcache::` opens files directly.
 A model that tested fsspec found the same for caches (T11-2 to T11-4), and two gaps in this fix. Two open files of one path shared the
 cache's local file (T11-13), so each now has its own. A cache's transaction bypassed the output (T11-14), and is now refused like any other.
 
+A model that reviewed the fix found more (R10-1). pandas opens its member through `url_to_fs`, which now counts too. A saved archive
+refused further members, and now reopens. A cache's `open_files` with `r+b` saved nothing, and an explicit `commit` appended twice.
+
 **Rejected.** Saving in the archive's `__del__`: after an exception between two members, a partial archive would look complete.
 Implementing `blockcache::`: it keeps blocks by path, whatever their version.
 

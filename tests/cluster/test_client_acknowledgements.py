@@ -443,3 +443,34 @@ def test_save_by_a_forked_child_repeats_no_append(testbed, path, method_name):
         return read_output(path)
 
     assert testbed.run_function("east", append_from_both_processes) == b"123"
+
+
+@pytest.mark.parametrize("chain", ZIP_CHAINS[:2])
+def test_zip_archive_is_saved_with_the_member_of_its_url_and_accepts_more(testbed, path, chain):
+    def write_members():
+        archive, name = fsspec.url_to_fs(chain.format("a", path), zip={"mode": "w"})
+        with archive.open(name, "wb") as file:
+            file.write(b"1")
+        assert read_archive(path) == {"a": b"1"}
+        archive.pipe_file("b", b"2")
+        with archive.open("c", "wb") as file:
+            file.write(b"3")
+        assert read_archive(path) == {"a": b"1"}
+        archive.close()
+        return read_archive(path)
+
+    assert testbed.run_function("east", write_members) == {"a": b"1", "b": b"2", "c": b"3"}
+
+
+def test_cached_update_and_explicit_commit_are_saved_once(testbed, path):
+    def write_files():
+        save_output(path, b"old")
+        with fsspec.open_files([url := f"simplecache::costage://{path}"], "r+b") as files:
+            files[0].write(b"new")
+        with fsspec.open(url, "ab") as file:
+            file.write(b"+")
+            file.flush()
+            file.commit()
+        return read_output(path)
+
+    assert testbed.run_function("east", write_files) == b"new+"

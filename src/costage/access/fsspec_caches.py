@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from fsspec import AbstractFileSystem
+from fsspec.core import OpenFiles
 from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
 
 from costage.client.write.close_context import find_calling_frame, find_unwinding_error
@@ -85,6 +86,9 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
             self._local_path.unlink(missing_ok=True)
         self.fh.close()
 
+    def commit(self) -> None:
+        self.close()
+
     def discard(self) -> None:
         self.output.abort()
         self._discard_local_file()
@@ -138,7 +142,15 @@ def _discard_enclosing_output(file: LocalTempFile, wrapper: object) -> None:
 
 
 _commit_many = WholeFileCacheFileSystem.commit_many
+_open_many = WholeFileCacheFileSystem.open_many
 _open_block_cache = CachingFileSystem._open
+
+
+def _open_cached_files(cache: WholeFileCacheFileSystem, files: OpenFiles, **options: Any) -> Any:
+    """fsspec would take `r+b` for a read, and never upload the changes."""
+    if {"r", "+"} <= set(files.mode) and _is_backed_by_costage(cache):
+        return [file.open() for file in files]
+    return _open_many(cache, files, **options)
 
 
 def _commit_files(cache: WholeFileCacheFileSystem, files: list[LocalTempFile]) -> None:
@@ -162,5 +174,6 @@ def _open_without_block_cache(cache: CachingFileSystem, path: str, mode: str = "
 
 LocalTempFile.__new__ = staticmethod(_create_cache_file)
 LocalTempFile._dealloc_warn = _discard_enclosing_output
+WholeFileCacheFileSystem.open_many = _open_cached_files
 WholeFileCacheFileSystem.commit_many = _commit_files
 CachingFileSystem._open = _open_without_block_cache

@@ -1,10 +1,12 @@
 """Applies the rules for closing an output to fsspec's compressors and ZIP archives, which wrap it."""
 
 import contextlib
+import functools
 import io
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Iterable
+from typing import Any, cast
 
+from fsspec import AbstractFileSystem
 from fsspec.compression import compr
 from fsspec.core import OpenFile, OpenFiles
 from fsspec.implementations.cached import CachingFileSystem
@@ -71,41 +73,79 @@ def wrap_codecs() -> None:
             compr[name] = _ClosingCodec(codec)
 
 
-class _ZipOutputFileSystem(ZipFileSystem):  # type: ignore[misc]
-    """The archive of a URL for `fsspec.open` or `open_files`. fsspec would close it only at garbage collection."""
+_initialize_archive = ZipFileSystem.__init__
+_initialize_open_files = OpenFiles.__init__
 
+
+class _ZipOutputFileSystem(ZipFileSystem):  # type: ignore[misc]
+    """Closes with the members that its URL names. fsspec would close it only at garbage collection."""
+
+    named_paths: frozenset[str]
     unclosed_paths: set[str]
+    _is_saved = False
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> Any:
-        def close_member() -> None:
-            if self.output.check_close_context():
-                self.unclosed_paths.discard(self._strip_protocol(path))
-                if not self.unclosed_paths:
-                    self.close()
+        if "r" in mode:
+            return super()._open(path, mode, **options)
+        self._reopen_archive()
+        return _CompressedOutput(self.fo, super()._open(path, mode, **options), lambda: self._finish_member(path))
 
-        member = super()._open(path, mode, **options)
-        return member if "r" in mode else _CompressedOutput(self.fo, member, close_member)
+    def pipe_file(self, path: str, *arguments: Any, **options: Any) -> None:
+        self._reopen_archive()
+        super().pipe_file(path, *arguments, **options)
+        self._finish_member(path)
+
+    def _get_output(self) -> OutputFile:
+        return cast(OutputFile, get_output(self.fo))
+
+    def _finish_member(self, path: str) -> None:
+        if self._get_output().check_close_context() and (path := self._strip_protocol(path)) in self.named_paths:
+            self.unclosed_paths.discard(path)
+            if not self.unclosed_paths:
+                self.close()
+                self._is_saved = True
+
+    def _reopen_archive(self) -> None:
+        if self._is_saved:
+            options = {"compression": self.zip.compression, "compresslevel": self.zip.compresslevel}
+            file = OpenFile(self.of.fs, self.of.path, "r+b")
+            _initialize_archive(self, file, "a", allowZip64=self.force_zip_64, **options)
+            self._is_saved = False
 
     def close(self) -> None:
-        if self.output.closed:
+        if self._get_output().closed:
             self.zip.fp = None  # A discarded output cannot take the central directory.
         self.zip.close()
         self.fo.close()
 
 
-_initialize_open_files = OpenFiles.__init__
+def _track_members(archive: AbstractFileSystem, paths: Iterable[str]) -> bool:
+    """Make `archive` close with the members `paths` if it is a ZIP output, and return whether it is."""
+    if not (isinstance(archive, ZipFileSystem) and isinstance(archive.of, OpenFile) and get_output(archive.fo)):
+        return False
+    if type(archive) is ZipFileSystem:
+        archive.__class__ = _ZipOutputFileSystem
+    archive.named_paths = frozenset(map(archive._strip_protocol, paths))
+    archive.unclosed_paths = set(archive.named_paths)
+    return True
 
 
-def _track_zip_members(files: OpenFiles, *arguments: Any, **options: Any) -> None:
+@functools.wraps(_initialize_archive)
+def _track_url_member(archive: ZipFileSystem, *arguments: Any, **options: Any) -> None:
+    _initialize_archive(archive, *arguments, **options)
+    if get_output(archive.fo) and (frame := find_calling_frame("url_to_fs")):
+        _track_members(archive, (path for path, protocol, _ in frame.f_locals.get("chain", ()) if protocol == "zip"))
+
+
+@functools.wraps(_initialize_open_files)
+def _track_open_files(files: OpenFiles, *arguments: Any, **options: Any) -> None:
     _initialize_open_files(files, *arguments, **options)
     archive = files.fs.fs if isinstance(files.fs, CachingFileSystem) else files.fs
-    owns_file = type(archive) is ZipFileSystem and isinstance(archive.of, OpenFile)
-    if owns_file and (output := get_output(archive.fo)) and find_calling_frame("open_files"):
-        archive.__class__, archive.output = _ZipOutputFileSystem, output
-        archive.unclosed_paths = {archive._strip_protocol(file.path) for file in files}
+    if find_calling_frame("open_files") and _track_members(archive, (file.path for file in files)):
         instances = type(files.fs)._cache
         for key in [key for key, instance in instances.items() if instance is files.fs]:
             del instances[key]  # The next open of the URL would get the closed archive.
 
 
-OpenFiles.__init__ = _track_zip_members
+ZipFileSystem.__init__ = _track_url_member
+OpenFiles.__init__ = _track_open_files
