@@ -611,8 +611,10 @@ def test_put_to_a_name_in_use_fails_the_job_unless_its_data_is_saved(testbed, tm
         ("touch rows; printf 1 2> errors >> rows", ("failed", b"1")),
         ("touch rows; printf $(( $(wc -c < rows) + 1 )) >> rows", ("completed", b"12")),
         ("row=1; test ! -e marker || row=2; printf $row >> rows; touch marker", ("completed", b"12")),
+        ("flock lock sh -c 'printf 1 >> rows'", ("failed", b"1")),
+        ("flock rows sh -c 'printf $(( $(cat rows) + 1 )) >> rows'", ("completed", b"12")),
     ],
-    ids=["library", "mount", "checkpoint", "marker"],
+    ids=["library", "mount", "checkpoint", "marker", "lock", "locked checkpoint"],
 )
 def test_rerun_task_appends_to_its_own_file_only_if_it_uses_a_checkpoint(testbed, tmp_path, script, expected):
     def run_job():

@@ -31,6 +31,16 @@ def test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads(testbed, 
     check_promise(status.state != "completed" or content == b"0", f"completed with the rows {content!r}")
 
 
+@mark_known_bug("R8-9")
+def test_task_resumes_from_the_size_of_its_output(testbed, tmp_path):
+    script = ": {files}; path=$COSTAGE_MOUNT/outputs/demo/sized; echo $(stat -c %s $path) >> $path; test -e repaired"
+    job_id = run_script(testbed, script, tmp_path).id
+    (tmp_path / "repaired").touch()
+    run_costage(testbed, "retry", job_id)
+    status = wait_for_job(testbed, job_id)
+    check_promise(status.state == "completed", status.reason)
+
+
 @mark_known_bug("K9")
 def test_tasks_do_not_overwrite_a_result_in_a_cache_directory(testbed, tmp_path):
     status = run_script(testbed, "mkdir -p .cache; cat $COSTAGE_FILE_LIST > .cache/result", tmp_path, files_per_task=1)

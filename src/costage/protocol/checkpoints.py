@@ -1,12 +1,13 @@
 """The marker files that tell whether a task continues an earlier run, or starts again and would repeat its appends.
 
 A task can continue from an output of that run only if it has read the output, or has looked it up for another purpose
-than to change it.
+than to change or lock it.
 """
 
 import contextlib
 import hashlib
 import os
+from collections import defaultdict
 from collections.abc import Iterator
 from contextvars import ContextVar
 from pathlib import Path
@@ -16,7 +17,7 @@ from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
 from costage.protocol.rpc_base import Request
 from costage.protocol.user_api import Entry, Listing, RemoveOutput, RemoveOutputs, RenameOutput
 
-_Access = Literal["lookup", "read", "change"]
+_Access = Literal["lookup", "open", "read", "change", "lock"]
 _is_loading_base = ContextVar("is_loading_base", default=False)
 
 
@@ -70,10 +71,16 @@ def record_reply(request: Request[Any], reply: object, job_id: int, task_index: 
         record_access(path, task_index, "change")
 
 
+def _is_used(accesses: set[str]) -> bool:
+    """`wc -c` only opens a file, but so does `flock`."""
+    return "read" in accesses or ("lock" not in accesses and ("open" in accesses or "change" not in accesses))
+
+
 def has_ignored_checkpoints(task_index: int | None) -> bool:
     """Return False also in a process that cannot record its accesses, such as a container without the job directory."""
     with contextlib.suppress(KeyError):
-        markers = set((directory := _get_directory(task_index)).glob("*"))
-        has_use = any(each.suffix == ".read" or each.with_suffix(".change") not in markers for each in markers)
-        return not has_use and os.access(directory.parent, os.W_OK)
+        directory, accesses = _get_directory(task_index), defaultdict[str, set[str]](set)
+        for marker_path in directory.glob("*"):
+            accesses[marker_path.stem].add(marker_path.suffix[1:])
+        return not any(map(_is_used, accesses.values())) and os.access(directory.parent, os.W_OK)
     return False

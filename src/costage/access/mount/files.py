@@ -36,7 +36,7 @@ from costage.model.errors import ConflictError, CostageError, PathNotFoundError,
 from costage.model.paths import is_output_path
 from costage.model.processes import get_program_name
 from costage.model.records import Output
-from costage.protocol.checkpoints import ignore_reads
+from costage.protocol.checkpoints import ignore_reads, record_access
 from costage.protocol.incidents import record_incident
 from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
 from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry, build_incomplete_error
@@ -350,6 +350,8 @@ class OpenFiles:
             entry = self._nodes.get_node(request.node_id).entry
             return [self._page_cache.read_pages(entry.content_id, offset, min(length, entry.size - offset))]
         handle = self._handles[handle_id]
+        if not handle.has_read and handle.node.entry.checkpoint_task:
+            record_access(handle.node.path, get_task_index(handle.worker_id), "read")
         node, handle.has_read = handle.node, True
         if handle.is_stale:
             raise OSError(errno.ESTALE, f"{node.path} changed between its open and its lock")
@@ -468,6 +470,8 @@ class OpenFiles:
         if lock.lock_type == fcntl.F_UNLCK:
             return []
         handle = self._handles[lock.handle_id]
+        if not handle.has_locked:
+            record_access(node.path, get_task_index(handle.worker_id), "lock")
         handle.has_locked = True
         follows_other_task = self._exclusive_task_indexes.get(node.path, node.task_index) != node.task_index
         is_replaced = latest_id not in (None, node.get_base_id())

@@ -86,7 +86,7 @@ class InputFile(io.BufferedIOBase):
         self.is_complete = self._file.is_complete
         if (task := self._file.checkpoint_task) and task == (session.job_id, session.get_task_index()):
             record_lookup(self.name, task[1])
-            record_access(self.name, task[1], "read")
+            record_access(self.name, task[1], "open")
 
     def __reduce__(self) -> tuple[Any, ...]:
         self._check_open()
