@@ -18,6 +18,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | clients 11 | A glob on the mount matches no alias of an unfinished job, and its first command only passes the matches on, as in `cat $(ls [12]/0/x)`, or they are first opened after 30 s. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
+| R8-7 | On the mount, a pattern such as `skims/*/a` matches an unfinished job's files outside its directory, and they are first opened after 30 s, or by no descendant of the expanding process. The result is partial. | `test_piped_glob_does_not_omit_a_failed_task` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
 | K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
 

@@ -640,19 +640,19 @@ def test_precondition_without_an_etag_permits_no_overwrite_of_another_tasks_outp
     testbed.run_function("east", run_job)
 
 
-@pytest.mark.parametrize("prefix", ["skim-", "skims/"])
-def test_outputs_of_an_unfinished_job_outside_its_directory_are_no_selection(testbed, tmp_path, mount, prefix):
-    path = f"/outputs/demo/{prefix}"
+@pytest.mark.parametrize("pattern", ["skim-*.csv.gz", "skims/*", "tables/*/a"])
+def test_outputs_of_an_unfinished_job_outside_its_directory_are_no_selection(testbed, tmp_path, mount, pattern):
+    path = f"/outputs/demo/{pattern}"
 
     def count_selections():
-        scripts = [f"costage cat '{path}*'", f"costage submit --dry-run '{path}*' -- true", f"cat {mount}{path}*"]
+        scripts = [f"costage cat '{path}'", f"costage submit --dry-run '{path}' -- true", f"cat {mount}{path}"]
         return sum(not subprocess.run(script, shell=True, capture_output=True).returncode for script in scripts)
 
     def run_job():
-        script = f"test {{index}} = 0 -o -e repaired; echo | costage put - {path}{{index}}"
+        script = f"test {{index}} = 0 -o -e repaired; echo | costage put - {path.replace('*', '{index}')}"
         job = submit_command(script, tmp_path, workers=1, files_per_task=1)
         assert job.wait(TIMEOUT).completed_task_count == 1
-        assert count_selections() == 0 and costage.open(f"{path}0").read() == b"\n"
+        assert count_selections() == 0 and Path(f"{mount}{path}".replace("*", "0")).read_bytes() == b"\n"
         assert costage.Client().list_complete_directory("/outputs/demo") and os.listdir(mount / "outputs/demo")
         (tmp_path / "repaired").touch()
         assert (job.retry().wait(TIMEOUT).state, count_selections()) == ("completed", 3)

@@ -31,6 +31,14 @@ def test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads(testbed, 
     check_promise(status.state != "completed" or content == b"0", f"completed with the rows {content!r}")
 
 
+@mark_known_bug("R8-7")
+def test_piped_glob_does_not_omit_a_failed_task(testbed, tmp_path):
+    script = "test {index} = 0; echo | costage put - /outputs/demo/skims/{index}/a"
+    assert run_script(testbed, script, tmp_path, files_per_task=1).completed_task_count == 1
+    status = run_script(testbed, ": {files}; echo $COSTAGE_MOUNT/outputs/demo/skims/*/a | xargs cat", tmp_path)
+    check_promise(status.state != "completed", "the merge completed with one of two results")
+
+
 @mark_known_bug("R8-9")
 def test_task_resumes_from_the_size_of_its_output(testbed, tmp_path):
     script = ": {files}; path=$COSTAGE_MOUNT/outputs/demo/sized; echo $(stat -c %s $path) >> $path; test -e repaired"

@@ -114,6 +114,8 @@ class OpenFiles:
             refuse_read(self._session, node.path, refusal)
         is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC | os.O_CREAT))
         is_read = is_output_path(node.path) and (not is_writable or _may_only_read(flags))
+        if is_read:
+            self._tree.refuse_partial_match(request.thread_id, node.entry)
         if is_read and (refusal := self._tree.expansions.find_refusal(request.thread_id, node.path)):
             refuse_read(self._session, node.path, refusal)
         worker_id = get_worker_id()

@@ -4,10 +4,12 @@ The mount never sees a pattern, only its expansion: a process lists `/outputs/US
 several jobs. If that fails in an unfinished job, the command that gets the other matches cannot open them.
 """
 
+import itertools
 import posixpath
 import threading
 import time
 from dataclasses import dataclass, field
+from pathlib import PurePosixPath
 
 from costage.access.mount.aliases import Aliases
 from costage.access.mount.processes import get_process_id, list_ancestors
@@ -43,6 +45,23 @@ class GlobExpansions:
         self._lock = threading.Lock()
         self._expansions: dict[int, _Expansion] = {}
         """By the id of the expanding process."""
+        self._search_times: dict[tuple[int, str], float] = {}
+        """By process id and directory, oldest first."""
+
+    def record_search(self, thread_id: int, directory: str) -> None:
+        key = get_process_id(thread_id), directory
+        with self._lock:
+            self._search_times.pop(key, None)
+            now = self._search_times[key] = time.monotonic()
+            while self._search_times[oldest_key := next(iter(self._search_times))] < now - _IDLE_TIMEOUT:
+                del self._search_times[oldest_key]
+
+    def find_searched_directory(self, thread_id: int, path: str) -> str | None:
+        """Return a directory above `path` that the thread's process, or an ancestor of it, has just listed."""
+        process_ids = [get_process_id(thread_id), *list_ancestors(thread_id)]
+        min_time = time.monotonic() - _IDLE_TIMEOUT
+        keys = itertools.product(process_ids, map(str, PurePosixPath(path).parents))
+        return next((key[1] for key in keys if self._search_times.get(key, min_time) > min_time), None)
 
     def begin_expansion(
         self, thread_id: int, refusals: dict[str, ConflictError], finished_directories: set[str]

@@ -175,6 +175,7 @@ class Tree:
             return self.aliases.add_aliases(entries, refusal), refusal
         if allow_incomplete:
             return entries, None
+        self.expansions.record_search(thread_id, path)
         true_path, alias_refusal = self.aliases.resolve_path(path)
         if alias_refusal:
             names = {posixpath.basename(entry.path) for entry in jobs.list_finished_entries(true_path)}
@@ -183,6 +184,12 @@ class Tree:
         if not entries and (job_refusal := jobs.find_empty_directory_refusal(path)):
             return self.aliases.add_aliases(jobs.list_finished_entries(path), job_refusal), job_refusal
         return entries + jobs.list_extra_entries(thread_id, path, entries) + self._add_file_aliases(path, entries), None
+
+    def refuse_partial_match(self, thread_id: int, entry: Entry) -> None:
+        """Raise if a search may have found `entry`, and an unfinished job has saved it outside its directory."""
+        is_partial = entry.partial_result and entry.partial_result.is_outside_job_directory
+        if is_partial and (directory := self.expansions.find_searched_directory(thread_id, entry.path)):
+            self._client.check_selection(directory, [entry])
 
     def _add_file_aliases(self, path: str, entries: list[Entry]) -> list[Entry]:
         """Return an alias for each file of an unfinished job, in a directory whose listing is never refused."""
