@@ -9,3 +9,6 @@
 **Fix.** The restore keeps the present state's recall times, deferrals and charges.
 
 **Test.** `tests/unit/scheduler/test_restored_jobs.py`: `test_later_recall_keeps_its_window_and_its_charge`.
+
+The history of seed 4104 then read a corrupt file three more times after its restore. Failures are now kept too:
+`test_file_that_failed_after_the_backup_stays_failed`.

@@ -95,7 +95,7 @@ def _keep_later_jobs(restored: ClusterState, present: ClusterState) -> None:
 
 
 def _keep_recall_windows(restored: ClusterState, present: ClusterState) -> None:
-    """No block server records the recall of a file that has since been evicted."""
+    """No block server records the recall of a file that has failed, or has since been evicted."""
     bounds = np.array(_list_common_id_bounds(restored, present), np.int64)
     for first_id, recall_times in present.files.iterate_recall_times():
         file_ids = first_id + np.arange(len(recall_times))
@@ -104,9 +104,10 @@ def _keep_recall_windows(restored: ClusterState, present: ClusterState) -> None:
         )
         for file_id, recalled_at in zip(file_ids[is_later].tolist(), recall_times[is_later].tolist(), strict=True):
             restored.apply(RecallCompletion(file_id, recalled_at))
-    for deferral in present.recall_deferrals.values():
-        if bounds.searchsorted(deferral.file_id, "right") % 2:
-            restored.apply(deferral)
+    for name in ("RecallDeferral", "FailedRecall", "FileFailure"):
+        for file_id, record in present.tables[name].items():
+            if bounds.searchsorted(file_id, "right") % 2:
+                restored.apply(record)
     for charge in present.recall_charges.values():
         restored.apply(charge)
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from costage.model.errors import JobRefusedError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
 from costage.model.records import UserPolicy
@@ -51,3 +52,14 @@ def test_default_quota_excludes_what_jobs_of_other_users_reserve(create_model):
         model.submit("/data/a", user=user, runtime=100, output_size=4 * 10**8)
     quota = model.call(GetQuota(), Identity("carol"))
     assert 0 < quota.output_quota <= quota.free_output_size - 8 * 10**8
+
+
+def test_submission_reserves_no_space_of_a_drained_server(create_model):
+    model = create_model(
+        {"a": 1}, sites=(Site("archive", 0, (Server(3, 10**9),)), Site("east", 20, (Server(3, 10**9),)))
+    )
+    model.call(SetUserPolicy(UserPolicy("demo", output_quota=10**10)))
+    drain_servers(model, ("server-archive-0",))
+    with pytest.raises(JobRefusedError, match="draining"):
+        model.submit("/data/a", output_size=9 * 10**8)
+    model.submit("/data/a", output_size=4 * 10**8)

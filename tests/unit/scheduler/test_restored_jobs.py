@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from costage.model.errors import ConflictError
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
-from costage.model.records import RecallDeferral, Removal
+from costage.model.records import FailedRecall, FileFailure, RecallDeferral, Removal
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.model.state import ClusterState
 from costage.model.tasks import encode_task_set, list_unfinished_tasks
@@ -96,3 +96,11 @@ def test_later_recall_keeps_its_window_and_its_charge(states):
     assert restored.files.get_recall_time(0) == present.files.get_recall_time(0) is not None
     assert restored.recall_charges == present.recall_charges != {}
     assert list(restored.recall_deferrals) == [0]
+
+
+def test_file_that_failed_after_the_backup_stays_failed(states):
+    restored, present = states
+    for record in (FileFailure(0, "checksum mismatch", 1.0), FailedRecall(0, 1.0)):
+        present.apply(record)
+    keep_present_outputs(restored, present)
+    assert all(restored.tables[name] == present.tables[name] for name in ("FileFailure", "FailedRecall"))

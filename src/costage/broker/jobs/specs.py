@@ -7,7 +7,12 @@ import msgspec
 
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.datasets import JobFiles, summarize_dataset
-from costage.broker.storage.quotas import get_free_output_size, get_output_quota, get_present_quota
+from costage.broker.storage.quotas import (
+    compute_undrained_output_size,
+    get_free_output_size,
+    get_output_quota,
+    get_present_quota,
+)
 from costage.model.config import ClusterConfig
 from costage.model.errors import JobRefusedError, UsageError
 from costage.model.identity import Identity
@@ -168,6 +173,8 @@ def check_free_output_size(context: BrokerContext, job: Job) -> None:
         free_sizes[f"the default output quota of {job.user}"] = max(
             (get_present_quota(context, job.user) or 0) - used_size, 0
         )
+    if context.servers.draining:
+        free_sizes["the space for outputs without the draining servers"] = compute_undrained_output_size(context)
     for subject, free_size in free_sizes.items():
         if size > free_size:
             raise JobRefusedError(

@@ -8,10 +8,9 @@ from costage.broker.admission.calendars import Resource
 from costage.broker.admission.capacity import CapacityForecast
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.reasons import WaitCause
-from costage.broker.storage.quotas import get_free_output_size
-from costage.broker.storage.space import compute_data_capacity
+from costage.broker.storage.quotas import compute_undrained_output_size, get_free_output_size
 from costage.model.jobs import JobState
-from costage.model.placement import OUTPUT_SITE_COUNT, accepts_replicas
+from costage.model.placement import accepts_replicas
 from costage.model.records import ReplicaState, Server, ServerState
 from costage.model.state import Change
 from costage.model.striping.domains import (
@@ -88,17 +87,13 @@ class LayoutManager:
 
     def list_space_blocking_jobs(self) -> list[int]:
         """Return the ids of the admitted jobs whose reserved output space needs the draining servers."""
-        context, free_sizes = self._context, []
+        context = self._context
         jobs = map(context.state.jobs.__getitem__, context.state.job_plans)
         if not (
             sizes := {job.job_id: size for job in jobs if (size := context.output_reservations.get_unused_size(job))}
         ):
             return []
-        for site in context.config.sites:
-            servers = [server for server in self._list_servers(site.name) if server.capacity and not server.is_draining]
-            allowed_size = int(compute_data_capacity(servers) * context.config.output_fraction)
-            free_sizes.append(max(allowed_size - context.space.output_footprints[site.name], 0))
-        is_short = sorted(free_sizes)[-OUTPUT_SITE_COUNT:][0] < min(sum(sizes.values()), get_free_output_size(context))
+        is_short = compute_undrained_output_size(context) < min(sum(sizes.values()), get_free_output_size(context))
         return sorted(sizes) if is_short else []
 
     def _is_needed(self, layout: Layout) -> bool:

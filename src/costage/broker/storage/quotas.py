@@ -4,6 +4,7 @@ import math
 
 from costage.broker.context import BrokerContext
 from costage.broker.storage.durability import get_output_allowance
+from costage.broker.storage.space import compute_data_capacity
 from costage.model.identity import Identity
 from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.striping.geometry import BLOCK_OVERHEAD
@@ -44,6 +45,15 @@ def get_free_output_size(context: BrokerContext) -> int:
     """Return the further output bytes, of all users, that two sites may take."""
     sizes = sorted(get_output_allowance(context, site.name, with_lost_servers=True) for site in context.config.sites)
     return max(sizes[-2:][0], 0)
+
+
+def compute_undrained_output_size(context: BrokerContext) -> int:
+    """Return `get_free_output_size` for the time when all draining servers have stopped."""
+    servers, sizes = [each for each in context.state.servers.values() if each.capacity and not each.is_draining], []
+    for site in context.config.sites:
+        capacity = compute_data_capacity([server for server in servers if server.site == site.name])
+        sizes.append(int(capacity * context.config.output_fraction) - context.space.output_footprints[site.name])
+    return max(sorted(sizes)[-2:][0], 0)
 
 
 def get_quota(context: BrokerContext, now: float, identity: Identity, request: GetQuota) -> Quota:
