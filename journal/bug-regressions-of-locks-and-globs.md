@@ -7,3 +7,9 @@ A model that read these changes and tried them found each fault.
 - **A failed program named `test`, or one that had locked its empty output, completed it.** `test` no longer counts as a predicate,
   and only a file that was created without write access counts as a lock file.
   Test: `test_failed_program_counts_as_neither_a_condition_nor_a_lock_holder`, in `tests/cluster/test_mount_sharing.py`.
+- **A script's exit saved the partial content of its only writer, which was killed later.** That save now needs a finished writer.
+  Test: `test_killed_sole_writer_in_the_background_keeps_the_saved_version`.
+- **Shells got SIGTERM when two mounts created one lock file.** An empty creation of a locked file now conflicts with nothing.
+  Test: `test_refused_contenders_creation_does_not_conflict_with_the_holders_write`, in `tests/cluster/test_mount_locks.py`.
+- **A driver that had polled for a job's result was refused another job's file.** An omission now ends when its path appears or its
+  job finishes. Test: `tests/unit/test_mount_job_aliases.py`.

@@ -7,9 +7,12 @@
 
 **Cause.** A killed last holder discarded the spool, whoever had written it. A producer's SIGPIPE counted as a failure.
 
-**Fix.** An opener's successful exit saves what was written, and a killed holder discards nothing that the opener and another writer
-finished. The output stays incomplete, since the killed process may have had more to write. SIGPIPE is no failure for a process that
-wrote nothing to an output that is standard error.
+**Fix.** An opener's successful exit saves a finished writer's content, and a killed holder discards nothing that the opener and another writer
+finished. The output stays incomplete, since the killed process may have had more to write. A script that kills its own background
+process and exits with 0 completes it.
+
+Ignoring the SIGPIPE of a process that wrote nothing was tried and undone: it completed the output of a program that died with its result
+still buffered. A dead process has no descriptor table, so the mount cannot tell it from a pipeline's producer.
 
 A pool's worker that has printed and is then terminated still leaves the output incomplete: its buffered output may be lost.
 

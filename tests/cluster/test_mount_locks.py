@@ -119,6 +119,31 @@ def test_creation_under_a_lock_is_refused_after_another_mount_has_created_the_ou
             assert read_version(f"{directory}/{index}") == (b"other", True)
 
 
+def test_removal_under_a_lock_is_refused_after_another_mount_has_appended(run_scenario):
+    @run_scenario
+    def remove_output(directory, first, second):
+        script = 'exec 9> "$0.lock"; flock 9; cat "$0"; printf 1 >> "$1"; rm "$0" || exit 9'
+        assert run_shell(script, first / "count", second / "count").returncode == 9
+        assert read_version(f"{directory}/count") == (b"01", True)
+
+
+def test_concurrent_creation_of_an_inner_lock_file_terminates_no_shell(run_scenario):
+    @run_scenario
+    def create_lock_file(_, first, second):
+        script = 'exec 9> "$0.outer"; flock 9; { : > "$1"; flock 8; } 8> "$0"; echo finished'
+        assert run_shell(script, first / "lock", second / "lock").stdout == b"finished\n"
+
+
+@pytest.mark.parametrize("steps", ["contend; printf 1 >&9", "printf 1 >&9; contend"])
+def test_refused_contenders_creation_does_not_conflict_with_the_holders_write(run_scenario, steps):
+    script = f'contend() {{ flock -n 8; exec 8>&-; }}; exec 9<> "$0" 8<> "$1"; flock 9; {steps}; exec 9>&-'
+
+    @run_scenario
+    def write_pid_file(directory, first, second):
+        assert run_shell(script, first / "pid", second / "pid").returncode == 0
+        assert read_version(f"{directory}/pid") == (b"1", True)
+
+
 PAUSED_UPDATE_PROGRAM = """if True:
     import fcntl, os, sys
     descriptor = os.open(sys.argv[1], os.O_RDWR)
@@ -131,11 +156,13 @@ PAUSED_UPDATE_PROGRAM = """if True:
 def test_update_under_an_expired_lock_is_refused_visibly(run_scenario, mounts):
     script = 'exec 3>&1; count=$(test ! -e "$0" || cat "$0"); { printf $((count + 1)); echo >&3; read _; } > "$0"'
     shell_command = ["sh", "-c", 'flock "$1.lock" sh -ec "$0" "$1"', script]
+    derivation_script = 'count=$(cat "$0"); echo; read _; printf $count > "$0.next" || exit 9'
     python_command = [sys.executable, "-c"]
     # The command, the suffix of the file that it locks, its exit status, and whether the output is then complete.
     cases = {
         "count": (shell_command, ".lock", 128 + signal.SIGTERM, True),
         "absent": (shell_command, ".lock", 128 + signal.SIGTERM, True),
+        "source": ([*shell_command[:-1], derivation_script], ".lock", 9, True),
         "closed": ([*python_command, f"{PAUSED_UPDATE_PROGRAM}os.close(descriptor)"], "", 1, True),
         "unclosed": ([*python_command, PAUSED_UPDATE_PROGRAM], "", 0, False),
     }
@@ -143,7 +170,7 @@ def test_update_under_an_expired_lock_is_refused_visibly(run_scenario, mounts):
 
     @run_scenario
     def update_outputs(directory, first, second):
-        for name in ("closed", "unclosed"):
+        for name in ("source", "closed", "unclosed"):
             save_output(f"{directory}/{name}", b"0")
         options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         holders = {name: subprocess.Popen([*case[0], first / name], **options) for name, case in cases.items()}

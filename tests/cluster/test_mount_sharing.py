@@ -177,7 +177,7 @@ def test_lock_outlasts_versions_and_gives_the_latest_content(run_scenario):
         ("{ echo row; cmp -s /bin/sh /missing; }", False),
         ("{ echo header; sh -c 'exit 1'; }", False),
         ("/bin/false", False),
-        ("{ { yes | (exec 2>&- >&-; head -c0); } 2>&1; }", True),
+        ("{ { echo header; sh -c 'kill -PIPE $$'; } 2>&1; }", False),
         ("{ echo header; sh -c 'kill -PIPE $$'; }", False),
         ("sh -c 'exec 2>&1; yes | head -1'", True),
     ],
@@ -240,6 +240,29 @@ def test_killed_background_process_does_not_discard_what_a_script_wrote(run_scen
     def run_script(path, mounted):
         os.kill(int(run_shell(f"exec > /dev/null; {script}; echo $! >&2", mounted).stderr), signal.SIGKILL)
         wait_until(lambda: read_version(path) == (b"row\n", False), 30)
+
+
+def test_script_that_kills_its_background_process_completes_its_output(run_scenario):
+    @run_scenario
+    def run_script(path, mounted):
+        for row in "123":
+            run_shell('exec > "$0"; sleep 60 & printf $1; kill -9 $!', mounted, row)
+            assert read_version(path) == (row.encode(), True)
+
+
+def test_killed_sole_writer_in_the_background_keeps_the_saved_version(run_scenario, tmp_path):
+    script = """
+        exec > "$0"; { printf half; touch "$1"; exec sleep 60; } &
+        until test -e "$1"; do sleep 0.05; done; echo $! >&2
+    """
+
+    @run_scenario
+    def run_script(path, mounted):
+        with subprocess.Popen(["sh", "-c", script, mounted, tmp_path / "written"], stderr=subprocess.PIPE) as shell:
+            assert shell.wait(60) == 0
+            os.kill(int(shell.stderr.readline()), signal.SIGKILL)
+            shell.stderr.read()
+        assert read_version(path) == (b"old", True)
 
 
 def test_killed_child_does_not_fail_a_parent_that_writes_afterwards(run_scenario):

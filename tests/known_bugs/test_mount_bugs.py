@@ -120,3 +120,33 @@ def test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it(testb
         return holder_count
 
     check_promise(testbed.run_function("east", count_holders) == 1, "both mounts hold the lock")
+
+
+@mark_known_bug("T11-6")
+def test_redirection_is_complete_after_its_program_has_terminated_a_worker(testbed, mounts, tmp_path):
+    (tmp_path / "pool.py").write_text("""if True:
+        import multiprocessing, time
+        context = multiprocessing.get_context("fork")
+        has_printed = context.Event()
+        context.Process(target=lambda: (print(flush=True), has_printed.set(), time.sleep(99)), daemon=True).start()
+        has_printed.wait()
+    """)
+    script = f"{sys.executable} {tmp_path}/pool.py > out"
+    assert run_in_new_directory(testbed, mounts[0], tmp_path.name, script).returncode == 0
+    check_promise(read_output(testbed, f"/outputs/demo/{tmp_path.name}/out")[1], "the output is incomplete")
+
+
+@mark_known_bug("R6-10")
+def test_lock_file_of_a_failed_truncating_shell_can_be_opened_for_appending(testbed, mounts, tmp_path):
+    script = "(flock 9; exit 1) 9> lock || echo failed; (flock 9) 9>> lock"
+    result = run_in_new_directory(testbed, mounts[0], tmp_path.name, script)
+    assert result.stdout == "failed\n", result.stderr
+    check_promise(result.returncode == 0, result.stderr)
+
+
+@mark_known_bug("clients 10")
+def test_wildcard_removes_the_files_of_a_failed_job(testbed, mounts, tmp_path):
+    job = run_script(testbed, "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/log.txt; exit 1", tmp_path)
+    result = run_in_new_directory(testbed, mounts[0], job.id, "test -e 0/log.txt; echo found; rm -r *")
+    assert result.stdout == "found\n", result.stderr
+    check_promise(result.returncode == 0, result.stderr)

@@ -23,7 +23,7 @@ from costage.access.mount.directory_locks import DirectoryLocks
 from costage.access.mount.locks import LockTable, decode_lock
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache, PageCacheSink
-from costage.access.mount.processes import get_process_id, list_sticky_input_sizes
+from costage.access.mount.processes import get_process_id, is_shell, list_sticky_input_sizes
 from costage.access.mount.refused_updates import RefusedUpdates
 from costage.access.mount.spool import OutputSpool
 from costage.access.mount.tree import Tree, require_output_path
@@ -289,7 +289,7 @@ class OpenFiles:
                     self._nodes.supersede_node(node, keep_inode_number=not flags & (os.O_TRUNC | os.O_APPEND))
                     raise OSError(errno.ESTALE, f"the inode of {path} belongs to its readers")
                 seen_id = self.find_seen_version(request.thread_id, path, requires_read=bool(flags & os.O_APPEND))
-                spool = node.spool or self._create_spool(node, flags, is_final=is_final)
+                spool = node.spool or self._create_spool(request.thread_id, node, flags, is_final=is_final)
                 if seen_id is not None:
                     spool.require_base(seen_id, node.entry.content_id or ABSENT_CONTENT_ID)
                 if flags & os.O_TRUNC:
@@ -318,7 +318,7 @@ class OpenFiles:
     def _list_handles(self, node: Node) -> list[_Handle]:
         return [handle for handle in list(self._handles.values()) if handle.node is node]
 
-    def _create_spool(self, node: Node, flags: int, *, is_final: bool) -> OutputSpool:
+    def _create_spool(self, thread_id: int, node: Node, flags: int, *, is_final: bool) -> OutputSpool:
         """With `is_final` the kernel would not repeat a stale open."""
 
         def record_save(output: Output) -> None:
@@ -331,7 +331,7 @@ class OpenFiles:
         if flags & os.O_CREAT and not node.entry.checksum:
             spool.create_content()
             spool.is_lock_file = not flags & os.O_ACCMODE
-            spool.is_created_by_append = bool(flags & os.O_APPEND)
+            spool.is_created_by_append = bool(flags & os.O_APPEND) and is_shell(thread_id)
         elif not flags & os.O_TRUNC and (flags & os.O_APPEND or is_final):
             self._open_when_complete(node.path, lambda: spool.load_latest_content(is_append=bool(flags & os.O_APPEND)))
         elif (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:

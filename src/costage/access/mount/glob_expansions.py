@@ -13,9 +13,12 @@ from pathlib import PurePosixPath
 
 from costage.access.mount.aliases import Aliases
 from costage.access.mount.processes import get_process_id, list_ancestors
+from costage.client.client import Client
 from costage.model.errors import ConflictError
 
 _IDLE_TIMEOUT = 30.0
+_RECHECK_DELAY = 1.0
+"""A process that opens a match later than this may have waited for the unfinished job."""
 
 
 def split_job_path(path: str) -> tuple[str, str, str]:
@@ -31,8 +34,8 @@ class _Expansion:
     finished_directories: set[str]
     updated_at: float = field(default_factory=time.monotonic)
     visited_paths: set[str] = field(default_factory=set)
-    omissions: dict[str, ConflictError] = field(default_factory=dict)
-    """By the relative path that was absent or refused in an unfinished job."""
+    omissions: dict[str, dict[str, float]] = field(default_factory=dict)
+    """By relative path and unfinished job directory, when that path was absent or refused."""
     child_id: int | None = None
     """The first child process that has used a match."""
 
@@ -40,7 +43,8 @@ class _Expansion:
 class GlobExpansions:
     """Thread-safe."""
 
-    def __init__(self, aliases: Aliases) -> None:
+    def __init__(self, client: Client, aliases: Aliases) -> None:
+        self._client = client
         self._aliases = aliases
         self._lock = threading.Lock()
         self._expansions: dict[int, _Expansion] = {}
@@ -79,15 +83,13 @@ class GlobExpansions:
             _, directory, relative_path = split_job_path(path)
             if self._aliases.resolve_path(path)[1]:
                 # The pattern matches this job's aliases, which fail the command by themselves.
-                refusal = expansion.refusals.pop(self._aliases.resolve_path(directory)[0], None)
-                if refusal:
-                    expansion.omissions = {
-                        key: each for key, each in expansion.omissions.items() if each is not refusal
-                    }
-            elif has_failed and (refusal := expansion.refusals.get(directory)):
-                expansion.omissions.setdefault(relative_path, refusal)
+                expansion.refusals.pop(self._aliases.resolve_path(directory)[0], None)
             elif directory in expansion.finished_directories:
                 expansion.visited_paths.add(path)
+            elif has_failed and directory in expansion.refusals:
+                expansion.omissions.setdefault(relative_path, {})[directory] = time.monotonic()
+            else:
+                expansion.omissions.get(relative_path, {}).pop(directory, None)
 
     def find_refusal(self, thread_id: int, path: str) -> ConflictError | None:
         """Return the error for an open of `path` for reading, if it is a match of a partial expansion."""
@@ -97,10 +99,19 @@ class GlobExpansions:
             _, directory, relative_path = split_job_path(path)
             if directory in expansion.finished_directories:
                 self._expansions.pop(get_process_id(thread_id), None)
-            while relative_path not in expansion.omissions and relative_path:
-                relative_path = posixpath.dirname(relative_path)
-            is_match = f"{directory}/{relative_path}".rstrip("/") in expansion.visited_paths
-            return expansion.omissions.get(relative_path) if is_match else None
+            prefixes = ["", *itertools.accumulate(relative_path.split("/"), posixpath.join)]
+            omissions = [
+                (omitted_directory, omitted_at, expansion.refusals[omitted_directory])
+                for prefix in prefixes
+                if f"{directory}/{prefix}".rstrip("/") in expansion.visited_paths
+                for omitted_directory, omitted_at in expansion.omissions.get(prefix, {}).items()
+                if omitted_directory in expansion.refusals
+            ]
+        for omitted_directory, omitted_at, refusal in omissions:
+            is_recent = time.monotonic() < omitted_at + _RECHECK_DELAY
+            if is_recent or self._client.list_unfinished_results(*posixpath.split(omitted_directory)):
+                return refusal
+        return None
 
     def _find_expansion(self, thread_id: int, path: str) -> _Expansion | None:
         """Return the expansion that the thread makes or consumes. It ends with the command that consumes it."""

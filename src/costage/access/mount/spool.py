@@ -14,6 +14,7 @@ from contextlib import ExitStack, contextmanager
 
 from costage.access.mount.exit_status import CAN_READ_EXIT_STATUS, pending_saves, wait_for_exit_status
 from costage.access.mount.writers import CloseAction, Writers
+from costage.client.queries import run_query
 from costage.client.read.file import InputFile
 from costage.client.session import Session
 from costage.client.worker_share import current_worker
@@ -23,7 +24,7 @@ from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
 from costage.protocol.unfinished_outputs import mark_output, remove_own_marker, unmark_output
-from costage.protocol.user_api import ABSENT_CONTENT_ID, RenameOutput
+from costage.protocol.user_api import ABSENT_CONTENT_ID, RenameOutput, StatPath
 
 _RECENT_SAVE_COUNT = 16
 
@@ -247,7 +248,13 @@ class OutputSpool:
             current_worker.set(self._worker_id)  # A refused save fails that worker's task.
             self._uploader.accepts_appends = accepts_appends
             self._uploader.awaits_exit_status = awaits_exit_status
-            self._on_save(output := self._uploader.save_file(self._file.fileno(), is_complete=is_complete))
+            if not (self.was_locked and self.get_base_id() == ABSENT_CONTENT_ID):
+                output = self._uploader.save_file(self._file.fileno(), is_complete=is_complete)
+            elif created_output := self._create_locked_output(is_complete=is_complete):
+                output = created_output
+            else:
+                return remove_own_marker(self._uploader.path, self._uploader.marker_index, self._uploader.marker_id)
+            self._on_save(output)
             self._saved_content_ids.append(output.content_id)
             # A replacement or an update has ended, so later changes derive from its result.
             if (is_complete or accepts_appends) and not self.has_diverged:
@@ -255,6 +262,25 @@ class OutputSpool:
         self._has_unsaved_changes, self._looks_complete, self.is_replacement = False, is_complete, False
         self.has_checkpoint, self.has_unlocked_changes = not is_complete, False
         self.has_author_seen_sticky_bit &= self.has_checkpoint
+
+    def _create_locked_output(self, *, is_complete: bool) -> Output | None:
+        """Each contender creates a lock file before it has the lock, so an empty creation conflicts with nothing.
+
+        Return None if the content is empty and the output exists.
+        """
+        uploader, was_append_only = self._uploader, self._uploader.is_append_only
+        uploader.is_append_only &= self.get_size() > 0  # A merge would replace the holder's base version.
+        try:
+            return uploader.save_file(self._file.fileno(), is_complete=is_complete)
+        except VersionConflictError:
+            if not self.get_size():
+                return None
+            if (entry := run_query(self._session, StatPath(uploader.path), uploader.path)).size:
+                raise
+            uploader.expected_content_id = entry.content_id
+            return uploader.save_file(self._file.fileno(), is_complete=is_complete)
+        finally:
+            uploader.is_append_only = was_append_only
 
     def save_checkpoint(self, *, accepts_appends: bool = False) -> None:
         with self._lock:

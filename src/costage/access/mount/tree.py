@@ -51,7 +51,7 @@ def require_output_path(path: str) -> None:
 class Tree:
     def __init__(self, client: Client, nodes: NodeTable) -> None:
         self.aliases = Aliases()
-        self.expansions = GlobExpansions(self.aliases)
+        self.expansions = GlobExpansions(client, self.aliases)
         self._unfinished_jobs = UnfinishedJobs(client, self.aliases, self.expansions)
         self._client = client
         self._nodes = nodes

@@ -6,7 +6,6 @@ copy, and those of a killed process. Only the last close of processes that all s
 
 import enum
 import os
-import signal
 import threading
 
 from costage.access.mount.exit_status import is_python_with_default_sigint, is_python_with_sigint_handler
@@ -47,7 +46,7 @@ class Writers:
         self._writer_ids: dict[int, int] = {}
         """The process id of each thread that has written."""
         self._python_ids: set[int] = set()
-        self._is_redirection = self._is_standard_error = False
+        self._is_redirection = False
         self._failed_author_ids: set[int] = set()
         self._truncator_ids: set[int] = set()
         self._unhandled_failures: list[list[int]] = []
@@ -110,7 +109,6 @@ class Writers:
             # The kernel has removed the closed descriptor from its table already.
             descriptors = find_write_descriptors({closer_id, *self._holder_ids}, file_identity)
             self._is_redirection |= any({1, 2} & set(numbers) for numbers in descriptors.values())
-            self._is_standard_error |= any(2 in numbers for numbers in descriptors.values())
             # Otherwise a process that merely inherited the file, such as a pool's worker, has no effect on it.
             is_for_children = self._is_redirection or self._opener_ids.isdisjoint(writer_ids)
             # Another holder may be exiting now, with its FLUSH still to come.
@@ -120,8 +118,6 @@ class Writers:
                     self._failed_author_ids.add(process_id)
                 elif self._is_false_condition(process_id, status):
                     continue
-                elif status == -signal.SIGPIPE and self._is_standard_error:
-                    continue  # Its standard output was a pipe, as in `seq | head`.
                 elif status and (self._is_redirection or (status < 0 and is_for_children)):
                     ancestor_ids = list_ancestors(process_id)
                     self._unhandled_failures += [ancestor_ids] if ancestor_ids else []
@@ -129,9 +125,8 @@ class Writers:
                 self._dismiss_failures(closer_id)
                 # `kill $!; exit` must give one result, whichever process ends first.
                 for process_id in descriptors.keys() - author_ids:
-                    if has_termination_signal(process_id, include_caught=False) and closer_id in list_ancestors(
-                        process_id
-                    ):
+                    is_killed = has_termination_signal(process_id, include_caught=False)
+                    if is_killed and closer_id in list_ancestors(process_id):
                         del descriptors[process_id]
             self._holder_ids = set(descriptors)
             if self._holder_ids if is_for_children or self._failed_author_ids else self._holder_ids & author_ids:
@@ -139,7 +134,8 @@ class Writers:
                 # Another opener may be killed, or close much later, so a finished change cannot wait for it.
                 has_finished = is_shared and not exit_status and (only_appends or closer_id not in descriptors)
                 has_changed = closer_id in writer_ids or closer_id in self._truncator_ids
-                has_script_ended = exit_status == 0 and closer_id in self._opener_ids and bool(writer_ids)
+                finished_ids = writer_ids - self._holder_ids - self._failed_author_ids
+                has_script_ended = exit_status == 0 and closer_id in self._opener_ids and bool(finished_ids)
                 if (
                     (has_finished and has_changed)
                     or has_script_ended
