@@ -34,3 +34,6 @@ root, no interface attributes a daemon's write.
 
 **Regression.** Jobs with `--output` failed if all tasks rewrote a status marker in the original directory. Their results are declared,
 so such a file now counts only if its writer reads it back (`test_undeclared_file_may_be_overwritten_unless_it_is_read_back`).
+
+**Further finds (R8-3 to R8-5).** A worker's scratch file and a mapped running total failed correct jobs, and a retry at another site
+overwrote an outside file. Reads and mappings now exempt the former, and files are labelled everywhere; see `tests/unit/test_local_writes.py`.

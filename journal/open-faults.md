@@ -20,6 +20,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
 | R8-7 | On the mount, a pattern such as `skims/*/a` matches an unfinished job's files outside its directory, and they are first opened after 30 s, or by no descendant of the expanding process. The result is partial. | `test_piped_glob_does_not_omit_a_failed_task` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
+| R8-6 | A task renames a copied trial result to match `--output`, and touches it or appends to it, and 64 other data files are newer. Every task saves the trial's data. | `test_old_trial_result_is_not_extended_under_another_name` |
 | K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
 
 ## Failures and hangs

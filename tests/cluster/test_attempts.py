@@ -253,6 +253,7 @@ def test_attempt_without_its_agent_cannot_change_the_local_files_of_the_next_att
         if mkdir first; then
             echo $$ > first/process_id
             until [ -e released ]; do sleep 0.1; done
+            mkdir continued
         fi
         echo $COSTAGE_SITE > result-{index}
     """
@@ -264,8 +265,7 @@ def test_attempt_without_its_agent_cannot_change_the_local_files_of_the_next_att
     try:
         second = testbed.run_function("archive", lambda: costage.Client().get_job(job_id).wait(TIMEOUT))
         (tmp_path / "released").touch()
-        # A shell whose child is stopped inside `vfork` has the state D.
-        wait_until(lambda: read_stat_fields(int(id_path.read_text())).get(3, b"T") in b"TD")
+        wait_until((tmp_path / "continued").exists, TIMEOUT)
     finally:
         testbed.faults.restart_process(f"agent-{first.site}")
         testbed.wait_until_ready()

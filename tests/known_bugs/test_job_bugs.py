@@ -66,3 +66,11 @@ def test_data_file_with_a_computed_path_is_read_as_submitted(testbed, tmp_path):
     status = wait_for_job(testbed, job_id)
     content, _ = read_output(testbed, f"/outputs/demo/{job_id}/0/result")
     check_promise(status.state != "completed" or content == b"submitted", f"completed with {content!r}")
+
+
+@mark_known_bug("R8-6")
+def test_old_trial_result_is_not_extended_under_another_name(testbed, tmp_path):
+    for name in ["trial", *(f"newer-{index}" for index in range(64))]:
+        (tmp_path / name).write_text("100")
+    status = run_script(testbed, "mv trial sum; echo 1 >> sum", tmp_path, output="sum")
+    check_promise(status.state != "completed", "saved the trial's result")

@@ -52,7 +52,10 @@ class TracedJob:
         )
         records = self.records = WriteRecords(self.job_root / "writes", launch)
         tree = SubmitTree(str(self.directory), str(self.job_root))
-        workers = [WorkerProcess(functools.partial(write_tracer.WriteTracer, records, tree)) for _ in indexes]
+        workers = [
+            WorkerProcess(functools.partial(write_tracer.WriteTracer, records, tree), self.job_root / "lease")
+            for _ in indexes
+        ]
         self.workers += workers
 
         def run_task(worker, index):
@@ -255,6 +258,8 @@ def test_run_that_destroys_an_earlier_runs_unread_file_fails(job, script):
         "echo $0 > scratch; cat scratch >> result",
         "rm -f scratch; echo $0 > new; mv new scratch; cat scratch",
         "echo $0 > scratch; rm scratch",
+        "rm -f new; echo $0 > new; ln new result-$0; echo $$ > run.pid",
+        "truncate -s 1 sum; $PYTHON -c 'import mmap; mmap.mmap(0, 1)[0] += 1' <> sum",
         "for step in 1 2; do echo $step > result-$0; done; echo constant > configuration",
         "touch sum; echo $(($(cat sum) + 1)) > sum",
         "touch sum; (cat sum; echo $0) > new; mv new sum",
@@ -297,3 +302,32 @@ def test_read_write_open_does_not_hide_an_edit(job, script, is_changed_by_job):
         assert job.run_attempt(f"{script}; {BARRIER}", [0]) == [""]
     assert job.workers[0].opened_originals == {bytes(path): True}
     assert job.records.was_changed(str(path)) == is_changed_by_job
+
+
+@pytest.mark.parametrize(
+    ("path", "expected_code"), [("../unrelated/a", ""), ("link/a", OVERWRITTEN), ("a", OVERWRITTEN)]
+)
+def test_next_task_may_reuse_a_scratch_file_that_is_not_visible(job, path, expected_code):
+    assert job.run_attempt(f"echo $I > {path}; cat {path}") == ["", expected_code]
+
+
+def test_attempt_without_the_records_keeps_a_file_outside_the_submit_directory(job):
+    try:
+        os.setxattr(job.directory, "user.test", b"")
+    except OSError:
+        pytest.skip("needs extended attributes")
+    assert job.run_attempt("test $I = 0; echo $I > ../unrelated/a") == ["", "worker_failed"]
+    shutil.rmtree(job.job_root / "writes")
+    assert job.run_attempt("echo $I > ../unrelated/a || true", [1], attempt=1) == [OVERWRITTEN]
+
+
+@pytest.mark.parametrize(
+    ("setup", "expected_code"), [("true", ""), ("exec 3> log", "workers_lost"), ("exec 3< .; flock 3", "workers_lost")]
+)
+def test_expired_lease_delays_a_write_and_kills_a_task_with_an_open_file(job, setup, expected_code):
+    (lease_path := job.job_root / "lease").write_text("inf")
+    script = f"{setup}; echo 0 > {lease_path}; sleep 0.3; mkdir expired; echo 1 > result"
+    program = f"until test -e expired; do sleep 0.01; done; sleep 0.3; test -e result || echo inf > {lease_path}"
+    with subprocess.Popen(["timeout", "60", "sh", "-c", "true" if expected_code else program], cwd=job.directory):
+        assert job.run_attempt(script, [0]) == [expected_code]
+    assert (job.directory / "result").exists() == (lease_path.read_text() == "inf\n") == (not expected_code)

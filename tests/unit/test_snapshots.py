@@ -245,3 +245,13 @@ def test_renamed_trial_result_is_no_output(run_task, setup_script, program):
     assert run_task(f"{setup_script}; echo 2 > own.txt; touch -d yesterday *", "out/*", script)[0] == {
         "out/own.txt": "2\n"
     }
+
+
+@pytest.mark.parametrize("script", ["echo 2 >> out/sum", "touch out/sum"])
+def test_change_of_a_renamed_trial_result_fails_the_task(run_task, script):
+    with pytest.raises(ShareError, match="every task would repeat"):
+        run_task("seq 1 > sum; touch -d yesterday sum", "out/*", f"mkdir out; mv sum out; {script}")
+
+
+def test_rewritten_trial_result_may_be_renamed(run_task):
+    assert run_task("seq 1 > sum", "out/*", "seq 2 > sum; mkdir out; mv sum out")[0] == {"out/sum": "1\n2\n"}

@@ -23,7 +23,7 @@ CLOSE_TIMEOUT = 3.0
 """How long a write waits for another task to close the file, whose content is final only then."""
 _POLL_INTERVAL = 0.01
 _SQLITE_HEADER = b"SQLite format 3\0"
-_LOCK_NAME = re.compile(r"((?<![bc])lock|lockfile|lck|mutex|\.pid)$", re.IGNORECASE)
+LOCK_NAME = re.compile(r"((?<![bc])lock|lockfile|lck|mutex|\.pid)$", re.IGNORECASE)
 
 
 def get_file_status(path: str) -> os.stat_result | None:
@@ -40,7 +40,7 @@ def _is_sqlite_database(path: str) -> bool:
     return False
 
 
-def _iterate_locked_paths() -> Iterator[str]:
+def iterate_locked_paths() -> Iterator[str]:
     """Yield the files on which a descendant holds an exclusive lock."""
     for process_id in list_descendants(os.getpid()):
         for number in list_process_directory(process_id, "fd"):
@@ -86,15 +86,15 @@ class TaskWrites:
 
     def record_lock(self, operation: FileOperation) -> None:
         # HDF5 locks each file that it writes, but never waits for its turn.
-        if _LOCK_NAME.search(operation.path) or not operation.flags & os.O_NONBLOCK:
+        if LOCK_NAME.search(operation.path) or not operation.flags & os.O_NONBLOCK:
             self._records.record_lock(operation.path)
 
     def _is_guarded_by_own_lock(self, path: str) -> bool:
-        return self._records.was_locked(path) and bool(_LOCK_NAME.search(path) or not self._tree.is_visible(path))
+        return self._records.was_locked(path) and bool(LOCK_NAME.search(path) or not self._tree.is_visible(path))
 
     def _holds_lock(self) -> bool:
-        paths = _iterate_locked_paths() if self._process_id != os.getpid() else ()
-        return any(_LOCK_NAME.search(path) or self._records.was_locked(path) for path in paths)
+        paths = iterate_locked_paths() if self._process_id != os.getpid() else ()
+        return any(LOCK_NAME.search(path) or self._records.was_locked(path) for path in paths)
 
     def check_read(self, path: str) -> None:
         """Raise if another task has replaced what this one wrote to `path`."""
@@ -160,14 +160,16 @@ class TaskWrites:
             elif flags & os.O_ACCMODE:
                 record.open_tasks[self._index] = bool(flags & os.O_APPEND) and record.open_tasks.get(self._index, True)
             yield True
-            if is_below(path, self._tree.root) and (record.writers != previous_writers or source_path or not status):
+            if record.writers != previous_writers or source_path or not status:
                 self._records.label_file(path, record.writers)
 
     def _protect_content(self, record: FileRecord, operation: FileOperation, writers: bytes, is_open: bool) -> None:
         path, is_update = operation.path, operation.mode is WriteMode.UPDATE
         if (kind := self.classify_file(path)) is FileKind.CACHE:
             writers = b""
-        elif kind is not FileKind.RESULT:
+        elif kind is not FileKind.RESULT or (
+            self._records.was_read(os.lstat(path)) and not self._tree.is_visible(path)
+        ):
             writers = encode_task_set(filter(self._records.is_running, decode_task_set(writers)))
         if not writers or (not (size := _read_size(path)) and not is_open):
             record.writers = encode_task_set(record.open_tasks)
@@ -188,8 +190,8 @@ class TaskWrites:
         if (
             not records.unrecorded_tasks
             or status.st_mtime < records.submitted_at
-            or not is_below(path, self._tree.root)
-            or _LOCK_NAME.search(path)
+            or not (is_below(path, self._tree.root) or records.has_job_label(path))
+            or LOCK_NAME.search(path)
             or self.classify_file(path) is not FileKind.RESULT
         ):
             return

@@ -2,6 +2,7 @@
 
 import contextlib
 import glob
+import heapq
 import itertools
 import mmap
 import os
@@ -31,6 +32,8 @@ _ABSOLUTE_PATH = re.compile(r"""(?<![^\s"'=;&|(])/[\w@./-]+(?![^\s"';&|()+<>])""
 _READ_MASK = IN_ACCESS | IN_CLOSE_NOWRITE
 """A read through a mapping raises only the second event."""
 _FIRST_USE_MASK = _READ_MASK | IN_MODIFY | IN_ONESHOT
+_MAX_RENAME_PROBE_COUNT = 64
+"""Each needs a descriptor. A trial's results are the newest data files."""
 _MAX_LINKED_FILE_COUNT = 10_000
 """For each linked directory that matches `--output`. Every task examines them, and a link may lead to an archive."""
 
@@ -65,6 +68,7 @@ class _TruncationProbe:
 
     def __init__(self, path: Path) -> None:
         self._path, self._status = path, path.stat()
+        self.identity = self._status.st_dev, self._status.st_ino
         with path.open("rb") as file:
             self._mapping = mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_COPY)
         self._mapping[0] = self._private_byte = self._mapping[0] ^ 1
@@ -72,6 +76,9 @@ class _TruncationProbe:
     def is_rewritten(self) -> bool:
         if not (self._path.exists() and os.path.samestat(self._status, self._path.stat())):
             return True
+        return self.is_truncated()
+
+    def is_truncated(self) -> bool:
         # An access beyond the end of the file would raise SIGBUS.
         return not self._mapping.size() or self._mapping[0] != self._private_byte
 
@@ -94,6 +101,8 @@ class PrivateDirectory:
         """By content version."""
         self._read_names: set[str] = set()
         self._rewritten_names: set[str] = set()
+        self._untruncated_names: dict[tuple[int, int], str] = {}
+        """By device and inode, the original name of each probed file that the task has not truncated."""
         self._unwritten_names: set[str] = set()
         """The copied matches of which the finished task has changed at most the mode, times or links."""
         self._directory_links: dict[str, str] = {}
@@ -194,7 +203,17 @@ class PrivateDirectory:
                     probes[name] = stack.enter_context(contextlib.closing(_TruncationProbe(self.path / name)))
                     inotify.add_watch(self.path / name)
                     self._read_names.remove(name)
+            other_names = [name for name in names if name not in probes and not name.endswith(CODE_SUFFIXES)]
+            other_probes = {}
+            for name in heapq.nlargest(
+                _MAX_RENAME_PROBE_COUNT, other_names, lambda name: self._entries[name].modified_at
+            ):
+                with contextlib.suppress(OSError):
+                    other_probes[name] = stack.enter_context(contextlib.closing(_TruncationProbe(self.path / name)))
             yield
+            self._untruncated_names = {
+                probe.identity: name for name, probe in (probes | other_probes).items() if not probe.is_truncated()
+            }
             self._rewritten_names = {name for name, probe in probes.items() if probe.is_rewritten()}
             events = inotify.read_events() if inotify else []
         first_uses = {str(path.relative_to(self.path)): mask for path, mask in events if mask & _FIRST_USE_MASK}
@@ -209,15 +228,17 @@ class PrivateDirectory:
 
     def check_outputs(self, names: Sequence[str]) -> None:
         for name in map(self._resolve_name, names):
-            if not ((entry := self._entries.get(name)) and entry.data):
+            status = (self.path / name).lstat()
+            original_name = self._untruncated_names.get((status.st_dev, status.st_ino), name)
+            if not ((entry := self._entries.get(original_name)) and entry.data):
                 continue
             with (self.path / name).open("rb") as file:
                 data = file.read(len(entry.data) + 1)
             is_append = data[:-1] == entry.data and name not in self._rewritten_names
-            if is_append or name in self._read_names:
+            if is_append or (original_name != name and data == entry.data) or name in self._read_names:
                 raise ShareError(
                     "output_failed",
-                    f"the output {name!r} appends to or updates the file of that name in the submit directory, "
+                    f"the output {name!r} appends to or updates {original_name!r} of the submit directory, "
                     "whose content every task would repeat: remove that file, or exclude it from --output",
                 )
 

@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import traceback
+from pathlib import Path
 from typing import BinaryIO, cast
 
 import msgspec
@@ -18,7 +19,7 @@ from costage.worker.reaper import KILL_REQUEST_SIGNAL, CommandReply, CommandRequ
 class WorkerProcess:
     """Runs commands in turn. `reaper_id` is an ancestor of every process of this worker, and of no other's."""
 
-    def __init__(self, create_tracer: TracerFactory | None = None) -> None:
+    def __init__(self, create_tracer: TracerFactory | None = None, lease_path: Path | None = None) -> None:
         """Fork the reaper, so this process must have one thread."""
         own_socket, reaper_socket = socket.socketpair()
         self.peak_memory_size = 0
@@ -31,7 +32,7 @@ class WorkerProcess:
                 # A reaper exits at the end of its channel, so it must not hold the supervisor's end of any.
                 os.closerange(3, reaper_socket.fileno())
                 os.closerange(reaper_socket.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
-                Reaper(create_tracer).serve_requests(cast(BinaryIO, reaper_socket.makefile("rwb")))
+                Reaper(create_tracer, lease_path).serve_requests(cast(BinaryIO, reaper_socket.makefile("rwb")))
             except ConnectionError:
                 pass
             except BaseException:
@@ -59,9 +60,11 @@ class WorkerProcess:
 
 
 class ProcessSet:
-    def __init__(self, worker_count: int, create_tracer: TracerFactory | None = None) -> None:
+    def __init__(
+        self, worker_count: int, create_tracer: TracerFactory | None = None, lease_path: Path | None = None
+    ) -> None:
         self.is_stopping = False
-        self.workers = [WorkerProcess(create_tracer) for _ in range(worker_count)]
+        self.workers = [WorkerProcess(create_tracer, lease_path) for _ in range(worker_count)]
 
     def raise_if_stopping(self) -> None:
         if self.is_stopping:

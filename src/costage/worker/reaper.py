@@ -24,12 +24,13 @@ from costage.model.processes import (
     read_stat_fields,
 )
 from costage.worker.errors import ShareError
+from costage.worker.lease import AttemptLease
 from costage.worker.log import ErrorLog, OutputLog
 from costage.worker.mount import MOUNT_PREFIX
 from costage.worker.process_tree import kill_descendants, signal_processes
 from costage.worker.write_tracer import WriteTracer
 
-TracerFactory = Callable[[dict[bytes, bytes] | None, list[bytes]], WriteTracer]
+TracerFactory = Callable[[dict[bytes, bytes] | None, list[bytes], AttemptLease], WriteTracer]
 
 DRAIN_TIMEOUT = 1.0
 """How long a descendant, such as `tee`, may keep writing after its command has failed."""
@@ -75,7 +76,8 @@ class CommandReply(msgspec.Struct, frozen=True):
 
 
 class Reaper:
-    def __init__(self, create_tracer: TracerFactory | None = None) -> None:
+    def __init__(self, create_tracer: TracerFactory | None = None, lease_path: Path | None = None) -> None:
+        self._lease = AttemptLease(lease_path)
         self._is_stopping = False
         self._signal_descriptor, wakeup_descriptor = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_descriptor, warn_on_full_buffer=False)
@@ -91,7 +93,7 @@ class Reaper:
         for line in channel:
             request = msgspec.json.decode(line, type=CommandRequest)
             if self._create_tracer and request.needs_tracer and not self._tracer:
-                self._tracer = self._create_tracer(request.original_digests, request.linked_paths)
+                self._tracer = self._create_tracer(request.original_digests, request.linked_paths, self._lease)
             try:
                 with self._tracer.trace_command(request.task_index) if self._tracer else contextlib.nullcontext():
                     reply = CommandReply(self._run_command(request))
@@ -127,6 +129,17 @@ class Reaper:
         if self._is_stopping:
             raise ShareError("terminated", "stopped by SIGTERM")
 
+    def _check_lease(self, request: CommandRequest) -> None:
+        """The tracer delays an open, but not a write through a descriptor."""
+        if self._lease.is_expired() and (
+            self._tracer.holds_shared_file() if self._tracer else not request.is_directory_private
+        ):
+            raise ShareError(
+                "workers_lost",
+                "the command was killed to protect the next attempt's local files, because its agent had reached no "
+                "broker for nearly server_lost_timeout",
+            )
+
     def _run_command(self, request: CommandRequest) -> int:
         self._raise_if_stopping()
         try:
@@ -147,8 +160,10 @@ class Reaper:
             try:
                 self._raise_if_stopping()
                 while process.returncode is None:
-                    command.handle_events(None)
-                command.wait_for_descendants(request)
+                    command.handle_events(_POLL_INTERVAL)
+                    if process.returncode is None:
+                        self._check_lease(request)
+                command.wait_for_descendants(request, self._check_lease)
             finally:
                 kill_descendants()
                 command.wait_for_children(DRAIN_TIMEOUT)
@@ -202,7 +217,7 @@ class _RunningCommand:
         while not self._has_children and self.handle_events(0):
             pass
 
-    def wait_for_descendants(self, request: CommandRequest) -> None:
+    def wait_for_descendants(self, request: CommandRequest, check_lease: Callable[[CommandRequest], None]) -> None:
         """Raise unless every descendant of a successful command ends by itself, or is a known daemon or `sleep`."""
         self.wait_for_children(DRAIN_TIMEOUT)
         # The command has killed the earlier ones itself, as with `kill $!`.
@@ -223,6 +238,7 @@ class _RunningCommand:
                     f"{get_program_name(writer_ids[0])!r} could still write output {DESCENDANT_TIMEOUT:g} s after the "
                     "command had exited, and was killed: wait for background processes, or end them",
                 )
+            check_lease(request)
             self.wait_for_children(_POLL_INTERVAL)
             remaining_time -= _POLL_INTERVAL * (not any(map(_waits_for_mount, process_ids)))
             if self._last_orphan_signal:

@@ -12,7 +12,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-from costage.worker.collisions import TaskWrites, get_file_status
+from costage.worker.collisions import LOCK_NAME, TaskWrites, get_file_status
 from costage.worker.errors import ShareError
 from costage.worker.file_operations import FileOperation, WriteMode
 from costage.worker.inotify import IN_ACCESS, IN_CLOSE_NOWRITE, IN_MODIFY, Inotify
@@ -32,6 +32,8 @@ class _FileState:
     is_intact: bool = True
     """Whether a read would still get `expected`."""
     is_hashing: bool = False
+    is_replaced: bool = False
+    """Whether all of its data is this task's."""
 
 
 class RunResults:
@@ -44,6 +46,7 @@ class RunResults:
         self._new_files: dict[str, _FileState] = {}
         """By path, those that are being created. Until they have a watch, that of their directory reports for them."""
         self._directories: dict[int, str] = {}
+        self._written_paths: set[str] = set()
         self._overwritten_states: list[_FileState] = []
         self._lock = threading.RLock()
         self._is_closed = threading.Event()
@@ -105,8 +108,10 @@ class RunResults:
     @contextlib.contextmanager
     def record_operation(self, operation: FileOperation, writes: TaskWrites) -> Iterator[None]:
         """Execute `operation` inside the block. The caller holds the lock of its path's record."""
+        self._written_paths.add(operation.path)
         if key := self._watch_file(operation.path):
             self._protect_content(self._states[key], operation, writes)
+            self._states[key].is_replaced |= operation.mode is WriteMode.REPLACE
             if isinstance(key, tuple):
                 self._record_write(self._states[key])
         if source_key := self._watch_file(operation.source_path):
@@ -117,7 +122,7 @@ class RunResults:
     @contextlib.contextmanager
     def _watch_creation(self, path: str) -> Iterator[None]:
         with self._lock:
-            state = self._new_files[path] = _FileState(self._run_index)
+            state = self._new_files[path] = _FileState(self._run_index, is_replaced=True)
         if watch_id := self._add_watch(directory := os.path.dirname(path)):
             self._directories[watch_id] = directory
         yield
@@ -136,12 +141,29 @@ class RunResults:
         if operation.mode is WriteMode.APPEND or state.expected or state.unread_run in (None, self._run_index):
             return
         path, is_update = operation.path, operation.mode is WriteMode.UPDATE
-        if (size := os.path.getsize(path)) and writes.classify_file(path) is FileKind.RESULT:
+        status, is_unlinked = os.lstat(path), operation.mode is WriteMode.REMOVE or operation.source_path
+        if LOCK_NAME.search(path) or (is_unlinked and status.st_nlink > 1):
+            return
+        if (size := status.st_size) and writes.classify_file(path) is FileKind.RESULT:
             with self._ignore_reads(state):
                 digest = hash_prefix(path, size)
             state.expected = ExpectedContent(0, os.fsencode(path), b"", size, digest, is_update, is_update)
             state.is_intact = True
             self._overwritten_states.append(state)
+
+    def record_mapping(self, path: str) -> None:
+        """A read through a writable mapping raises no event."""
+        if key := self._watch_file(path):
+            self._apply_events()
+            self._states[key].unread_run = None
+
+    def take_read_files(self) -> Iterator[os.stat_result]:
+        """Yield the files that the finished run has replaced, and that were read afterwards."""
+        while self._written_paths:
+            key = self._watch_file(path := self._written_paths.pop())
+            state = self._states.get(key) if key else None
+            if state and state.is_replaced and state.unread_run is None and (status := get_file_status(path)):
+                yield status
 
     def finish_run(self, writes: TaskWrites) -> None:
         """Raise if the run, whose last process has exited, has destroyed a result."""

@@ -83,12 +83,10 @@ def _build_call_filter(name: str, traces_reads: bool) -> list[_Instruction]:
                 return [*program, _ALLOW]
             program += _build_argument_test(FLAGS_INDEXES[name], _BPF_JUMP_IF_SET, [os.O_DIRECTORY | os.O_PATH], _ALLOW)
             return [*program, *_build_own_call_test(), _NOTIFY]
-        case "mmap" if traces_reads:
+        case "mmap":
             is_shared = (_BPF_JUMP_IF_EQUAL, 1, 0, mmap.MAP_SHARED)
             program = [(_BPF_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * 3), is_shared, _ALLOW]
             return [*program, *_build_argument_test(2, _BPF_JUMP_IF_SET, [mmap.PROT_WRITE], _NOTIFY), _ALLOW]
-        case "mmap":
-            return [_ALLOW]
         case "fcntl":
             return [*_build_argument_test(1, _BPF_JUMP_IF_EQUAL, [fcntl.F_SETLKW, fcntl.F_OFD_SETLKW], _NOTIFY), _ALLOW]
         case "connect":

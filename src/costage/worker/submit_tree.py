@@ -61,6 +61,10 @@ class SubmitTree:
         is_sqlite_log = _SQLITE_SUFFIX.search(path) and os.path.exists(_SQLITE_SUFFIX.sub("", path))
         return not (is_sqlite_log or _INTERNAL_PATH.search(path))
 
+    def may_be_scratch_file(self, path: str) -> bool:
+        """Return whether a task's read of its own file may permit a later task's overwrite. This does not search."""
+        return not (self._output_globs or _is_visible_below(path, self.root) or is_below(path, "/dev/shm"))
+
     def classify_file(self, path: str, process_id: int) -> FileKind:
         """`path` has passed `may_contain`, and `process_id` is writing it. This may search for links."""
         variables = _read_path_variables(process_id)

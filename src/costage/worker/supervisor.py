@@ -84,8 +84,8 @@ class WorkerSupervisor:
         self._has_failed = False
         """A reaper or the job directory has failed, so further tasks would fail too."""
         become_subreaper()
-        self._processes = ProcessSet(len(shares), create_tracer)
-        self._lease = AttemptLease(directory.lease_path, self._processes)
+        self._processes = ProcessSet(len(shares), create_tracer, directory.lease_path)
+        self._lease = AttemptLease(directory.lease_path)
         self._workers = {share.index: worker for share, worker in zip(shares, self._processes.workers, strict=True)}
         reservation = msgspec.json.decode(launch.environment["COSTAGE_RESERVATION"], type=Reservation)
         self._rate = reservation.rate
@@ -172,7 +172,6 @@ class WorkerSupervisor:
                     if self._queue:
                         self._queue.load_assignments()
                     self._tokens.renew_tokens()
-                    self._lease.enforce_expiry()
                     thread.join(_POLL_INTERVAL)
                     if self._should_stop(results_status):
                         self._handle_sigterm()
@@ -405,7 +404,8 @@ class WorkerSupervisor:
         stdout_path, stderr_path = (str(self._directory.get_log_path(task.index, stream)) for stream in STREAMS)
         is_private = bool(self._launch.output_globs)
         for run_index, arguments in enumerate(commands):
-            self._lease.wait_for_renewal()
+            while self._lease.is_expired() and not self._processes.is_stopping:
+                time.sleep(_POLL_INTERVAL)
             self._processes.raise_if_stopping()
             if run_index:
                 self._tokens.write_token(worker_index, task.index, run_index)

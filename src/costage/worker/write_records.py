@@ -179,6 +179,13 @@ class WriteRecords:
         """This version of a file is saved as an output, so its overwrite loses nothing."""
         self._get_save_marker(status).touch()
 
+    def record_read(self, status: os.stat_result) -> None:
+        """This version of a file was read while its writer ran."""
+        self._get_save_marker(status).with_suffix(".read").touch()
+
+    def was_read(self, status: os.stat_result) -> bool:
+        return self._get_save_marker(status).with_suffix(".read").exists()
+
     def is_saved(self, status: os.stat_result) -> bool:
         return self._get_save_marker(status).exists()
 
@@ -189,6 +196,11 @@ class WriteRecords:
         """Let a rerun recognize its own file without the records, if the file system has extended attributes."""
         with contextlib.suppress(OSError):
             os.setxattr(path, _WRITER_ATTRIBUTE, self._encode_label(writers), follow_symlinks=False)
+
+    def has_job_label(self, path: str) -> bool:
+        with contextlib.suppress(OSError):
+            return os.getxattr(path, _WRITER_ATTRIBUTE).startswith(f"{self.submitted_at} ".encode())
+        return False
 
     def has_own_label(self, path: str, task_index: int) -> bool:
         try:

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from costage.model.linux import get_cached_file_identity
 from costage.model.processes import iterate_process_tree, list_process_directory, read_named_fields
-from costage.worker.collisions import TaskWrites, get_file_status
+from costage.worker.collisions import TaskWrites, get_file_status, iterate_locked_paths
 from costage.worker.errors import OverwriteError, ShareError
 from costage.worker.file_operations import (
     FileOperation,
@@ -22,10 +22,11 @@ from costage.worker.file_operations import (
     decode_call,
     reads_other_file,
 )
+from costage.worker.lease import POLL_INTERVAL, AttemptLease
 from costage.worker.original_opens import OriginalOpens
 from costage.worker.run_results import RunResults
 from costage.worker.seccomp import SystemCall, SystemCallListener
-from costage.worker.submit_tree import SubmitTree
+from costage.worker.submit_tree import FileKind, SubmitTree
 from costage.worker.write_records import WriteRecords
 
 TRACE_VARIABLE = "COSTAGE_TRACE_WRITES"
@@ -69,6 +70,7 @@ class WriteTracer:
         tree: SubmitTree,
         original_digests: dict[bytes, bytes] | None,
         linked_paths: list[bytes],
+        lease: AttemptLease,
     ) -> None:
         """Call this in the thread that starts the commands. Unless `original_digests` is None, reads are traced too."""
         self.originals = OriginalOpens(records, original_digests or {})
@@ -78,6 +80,8 @@ class WriteTracer:
         tree.linked_paths = list(map(os.fsdecode, linked_paths))
         self._records = records
         self._tree = tree
+        self._lease = lease
+        self._has_exited = threading.Event()
         self._task_index = -1
         self._run_results: RunResults | None = None
         self._error: ShareError | None = None
@@ -108,17 +112,19 @@ class WriteTracer:
     @contextlib.contextmanager
     def trace_command(self, task_index: int) -> Iterator[None]:
         """The block runs a command until its last process has exited."""
-        if self._records.has_several_runs and task_index != self._task_index:
+        if task_index != self._task_index:
             if self._run_results:
                 self._run_results.close()
             self._run_results = RunResults()
         self._task_index, self._error, self._inspection_error = task_index, None, ""
         self._written_paths, self._read_names = set(), self.originals.names.copy()
+        self._has_exited.clear()
         started_at = time.time() - _TIMESTAMP_RESOLUTION
         try:
             with self._records.mark_running(task_index):
                 yield
         finally:
+            self._has_exited.set()
             self._pending_calls.join()
             self._has_opened.set()
         if self._error:
@@ -131,6 +137,20 @@ class WriteTracer:
         """Call this after each successful command."""
         if self._run_results:
             self._run_results.finish_run(TaskWrites(self._records, self._tree, self._task_index))
+            for status in self._run_results.take_read_files():
+                self._records.record_read(status)
+
+    def _is_shared(self, path: str) -> bool:
+        """Return whether an attempt at another site may use the same file."""
+        return self._tree.may_contain(path) and self._tree.classify_file(path, os.getpid()) in (
+            FileKind.RESULT,
+            FileKind.UNDECLARED,
+        )
+
+    def holds_shared_file(self) -> bool:
+        """Return whether the command has locked such a file, or may write one without a traced call."""
+        paths = [path for path, task_index in self._open_files.copy() if task_index == self._task_index]
+        return bool(self._filter_error) or any(map(self._is_shared, [*paths, *iterate_locked_paths()]))
 
     def _require_recorded_changes(self, started_at: float, cause: str) -> None:
         for path in self._tree.iterate_paths():
@@ -189,7 +209,14 @@ class WriteTracer:
             return
         if not self._tree.may_contain(operation.path):
             return
+        while operation.mode is not WriteMode.READ and self._lease.is_expired() and self._is_shared(operation.path):
+            if self._has_exited.wait(POLL_INTERVAL):
+                return self._listener.resume_call(call, errno.EPERM)
         writes = TaskWrites(self._records, self._tree, self._task_index, call.thread_id)
+        is_watched = self._records.has_several_runs or self._tree.may_be_scratch_file(operation.path)
+        runs = self._run_results if is_watched else None
+        if runs and operation.mode is WriteMode.MAP:
+            runs.record_mapping(operation.path)
         if operation.mode is WriteMode.READ and operation.path in self._written_paths:
             writes.check_read(operation.path)
         if operation.mode in (WriteMode.READ, WriteMode.MAP):
@@ -210,7 +237,6 @@ class WriteTracer:
                 self._record_closes({key: self._open_files.get(key, object())})
             with writes.record_operation(operation) as has_effect:
                 if has_effect:
-                    runs = self._run_results
                     with runs.record_operation(operation, writes) if runs else contextlib.nullcontext():
                         self._execute_call(call, operation)
 
