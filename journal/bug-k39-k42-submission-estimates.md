@@ -4,6 +4,6 @@
 
 **Cause.** Only `slot_memory` bounded memory, and it is unlimited by default. The estimate counted bytes, mounts and seeks, but no files.
 
-**Fix.** An agent with the local backend reports its host's memory. A staging estimate is at least 5 ms for each file.
+**Fix.** An agent reports the memory of its host, or of the largest node of its Slurm partition. A staging estimate is at least 5 ms for each file.
 
-**Test.** `tests/unit/scheduler/test_real_hardware.py`.
+**Test.** `tests/unit/scheduler/test_real_hardware.py`, `test_worker_that_exceeds_the_memory_of_every_node_is_refused`.

@@ -50,7 +50,7 @@ None has a test yet.
 | --- | --- |
 | K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. [No promise covers these](security-limits.md). |
 | K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, and a forwarded connection has no reservation. See also [speed](#speed). |
-| K39 | Submission accepts `--memory 9TB` at a Slurm site without `slot_memory`. With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
+| K39 | With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
 | K42 | A job on thousands of small cold files was told 18 s, and waited 91 s on a loaded machine. |
 
 ## Checks

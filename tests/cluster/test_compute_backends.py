@@ -225,7 +225,7 @@ def test_job_with_tasks_ends_at_scancel_or_if_no_worker_can_start(slurm, alice):
     job_id = alice.start_job(2, "--files-per-task 1")
     slurm.run_command("scancel", slurm.list_jobs()[0])
     alice.wait_for_end(job_id, "cancelled", "cancelled")
-    job_id = alice.submit_job("--workers 3 --files-per-task 1 --memory 1TB", "true")
+    job_id = alice.submit_job(f"--workers 3 --files-per-task 1 --cpus {NODE_CPU_COUNT + 1}", "true")
     assert "check --cpus and --memory" in alice.wait_for_end(job_id, "failed", "launch_failed")["reason"]
 
 
@@ -236,8 +236,13 @@ def test_failed_worker_does_not_stop_the_others(slurm, alice):
 
 
 def test_request_that_no_node_satisfies_fails_with_the_cause(slurm, alice):
-    status = alice.wait_for_end(alice.submit_job("--workers 1 --memory 1TB", "true"), "failed", "launch_failed")
-    assert "check --cpus and --memory" in status["reason"]
+    job_id = alice.submit_job("--workers 2 --processes 1 --memory 3GB", "true")
+    assert "check --cpus and --memory" in alice.wait_for_end(job_id, "failed", "launch_failed")["reason"]
+
+
+def test_worker_that_exceeds_the_memory_of_every_node_is_refused(slurm, alice):
+    result = alice.run_costage("submit", PATHS[0], "--site", "east", "--memory", "9TB", "--", "true", check=False)
+    assert result.returncode and "but hosts have 4.19 GB at east" in result.stderr
 
 
 def test_cancellation_reaches_slurm_after_the_grace_period(slurm, alice):

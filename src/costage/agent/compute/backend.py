@@ -46,6 +46,8 @@ class ComputeBackend(Protocol):
     """Whether a supervisor's workers occupy their slots until it exits, also while they run nothing."""
     progress_interval: float
     """The time between two reads of a supervisor's progress file."""
+    host_memory_size: int | None
+    """The memory of the largest host, or None while it is unknown. `count_usable_cpus` updates it."""
 
     async def start_supervisors(self, directory: JobDirectory, account: Account, allocation: Allocation) -> None:
         """Create the handle file durably, or raise `CostageError` or `OSError` and start nothing."""

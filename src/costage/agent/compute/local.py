@@ -10,6 +10,8 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
+
 from costage.agent.compute.accounts import Account
 from costage.agent.compute.backend import Allocation, Interruption, build_supervisor_command
 from costage.agent.compute.directories import commit_handle
@@ -87,6 +89,7 @@ class LocalBackend:
 
     def __init__(self, options: LocalOptions) -> None:
         self._options = options
+        self.host_memory_size: int | None = psutil.virtual_memory().total
         self._children: dict[Path, subprocess.Popen[bytes]] = {}
 
     async def start_supervisors(self, directory: JobDirectory, account: Account, allocation: Allocation) -> None:

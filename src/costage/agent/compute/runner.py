@@ -10,7 +10,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
-import psutil
 
 from costage.agent.compute import directories, scratch
 from costage.agent.compute.accounts import resolve_account
@@ -170,9 +169,9 @@ class JobRunner:
         """0 while no job can be launched, so that jobs wait in the broker's queue."""
         return 0 if self._save_error or (self._shortage and self._shortage.blocks_launches) else self._usable_cpu_count
 
-    @functools.cached_property
+    @property
     def host_memory_size(self) -> int | None:
-        return psutil.virtual_memory().total if isinstance(self._backend, LocalBackend) else None
+        return self._backend.host_memory_size
 
     @property
     def compute_error(self) -> str:

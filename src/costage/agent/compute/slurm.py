@@ -76,6 +76,7 @@ class SlurmBackend:
         self._stopped_paths: set[Path] = set()
         self._command_slots = asyncio.Semaphore(_PARALLEL_COMMAND_COUNT)
         self._usable_cpu_count: int | None = None
+        self.host_memory_size: int | None = None
         self._counted_at = time.monotonic()
 
     async def _run_command(self, *arguments: str, **spawn_options: Any) -> str:
@@ -249,10 +250,16 @@ class SlurmBackend:
     async def kill_job(self, directory: JobDirectory) -> None:
         await self._run_scancel(directory)
 
+    async def _fetch_host_memory_size(self) -> int | None:
+        partition = f"--partition={self._options.partition}"
+        output = await self._run_command("sinfo", "--noheader", "--exact", partition, "--format=%m")
+        return max((int(size) * 2**20 for size in output.split()), default=None)
+
     async def count_usable_cpus(self) -> int | None:
         try:
             allocated_count, idle_count, _, _ = map(int, (await self._fetch_partition_field("%C")).split("/"))
             self._usable_cpu_count, self._counted_at = allocated_count + idle_count, time.monotonic()
+            self.host_memory_size = await self._fetch_host_memory_size()
         except UnavailableError as error:
             _logger.warning("%s", error)
             # Launches outlast a short outage. In a longer one, jobs wait in the broker's queue.
