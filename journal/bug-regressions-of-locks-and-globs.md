@@ -13,3 +13,7 @@ A model that read these changes and tried them found each fault.
   Test: `test_refused_contenders_creation_does_not_conflict_with_the_holders_write`, in `tests/cluster/test_mount_locks.py`.
 - **A driver that had polled for a job's result was refused another job's file.** An omission now ends when its path appears or its
   job finishes. Test: `tests/unit/test_mount_job_aliases.py`.
+- **An expired lock still lost updates**: of a file that was opened before the lock, under `trap`, and where Python dropped the error of
+  `close`. Reads now record their version too, and the output is marked incomplete unless a process is certain to fail. Tests:
+  `test_update_is_refused_if_it_derives_from_a_version_that_was_opened_before_the_lock`, `test_update_under_an_expired_lock_is_refused_visibly`.
+- **The wait for a directory's lock reduced a job's reserved rate.** It is no longer metered as a lookup.

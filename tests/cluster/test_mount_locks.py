@@ -144,6 +144,15 @@ def test_refused_contenders_creation_does_not_conflict_with_the_holders_write(ru
         assert read_version(f"{directory}/pid") == (b"1", True)
 
 
+def test_update_is_refused_if_it_derives_from_a_version_that_was_opened_before_the_lock(run_scenario):
+    script = 'exec < "$0" 9>> "$0.lock"; cat "$0"; printf 5 > "$1"; flock 9; read n; printf $((n + 1)) > "$0" || exit 9'
+
+    @run_scenario
+    def increment_counter(directory, first, second):
+        assert run_shell(script, first / "count", second / "count").returncode == 9
+        assert read_version(f"{directory}/count") == (b"5", True)
+
+
 PAUSED_UPDATE_PROGRAM = """if True:
     import fcntl, os, sys
     descriptor = os.open(sys.argv[1], os.O_RDWR)
@@ -163,7 +172,8 @@ def test_update_under_an_expired_lock_is_refused_visibly(run_scenario, mounts):
         "count": (shell_command, ".lock", 128 + signal.SIGTERM, True),
         "absent": (shell_command, ".lock", 128 + signal.SIGTERM, True),
         "source": ([*shell_command[:-1], derivation_script], ".lock", 9, True),
-        "closed": ([*python_command, f"{PAUSED_UPDATE_PROGRAM}os.close(descriptor)"], "", 1, True),
+        "trap": ([*shell_command[:-1], f"trap : TERM; {script}"], ".lock", 0, False),
+        "closed": ([*python_command, f"{PAUSED_UPDATE_PROGRAM}os.close(descriptor)"], "", 1, False),
         "unclosed": ([*python_command, PAUSED_UPDATE_PROGRAM], "", 0, False),
     }
     mount_process_id = next(iter(mounts.values()))

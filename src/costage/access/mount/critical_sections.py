@@ -33,14 +33,18 @@ class CriticalSections:
     """Thread-safe."""
 
     def __init__(self, locks: LockTable) -> None:
+        self.generation = 0
+        """Changes whenever a section begins."""
         self._locks = locks
         self._sections: dict[int, _Section] = {}
         """By the id of the locked handle."""
 
     def begin_section(self, handle_id: int, *thread_ids: int) -> None:
         self._sections[handle_id] = _Section(set(map(get_process_id, thread_ids)))
+        self.generation += 1
 
     def add_holder(self, handle_id: int, process_id: int) -> None:
+        self.generation += handle_id not in self._sections
         self._sections.setdefault(handle_id, _Section(set())).process_ids.add(process_id)
 
     def end_section(self, handle_id: int) -> None:

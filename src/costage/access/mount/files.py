@@ -23,7 +23,7 @@ from costage.access.mount.directory_locks import DirectoryLocks
 from costage.access.mount.locks import LockTable, decode_lock
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache, PageCacheSink
-from costage.access.mount.processes import get_process_id, is_shell, list_sticky_input_sizes
+from costage.access.mount.processes import get_process_id, is_shell, list_ancestors, list_sticky_input_sizes
 from costage.access.mount.refused_updates import RefusedUpdates
 from costage.access.mount.spool import OutputSpool
 from costage.access.mount.tree import Tree, require_output_path
@@ -67,6 +67,8 @@ class _Handle:
     """Set once the handle counts as one of its writers."""
     is_updater: bool = False
     """It was opened to read, and to write in place."""
+    section_generation: int = 0
+    """That of the critical sections at its latest read."""
     has_read: bool = False
     has_locked: bool = False
     is_stale: bool = False
@@ -357,6 +359,10 @@ class OpenFiles:
         node, handle.has_read = handle.node, True
         if handle.is_stale:
             raise OSError(errno.ESTALE, f"{node.path} changed between its open and its lock")
+        if handle.section_generation != self.sections.generation and is_output_path(node.path):
+            handle.section_generation = self.sections.generation
+            # The open may have preceded the lock.
+            self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=False)
         if spool := node.spool:
             return [spool.read_data(offset, length)]
         if (source := node.locked_source or handle.source) is None:
@@ -489,7 +495,17 @@ class OpenFiles:
             if not was_exclusive:
                 self.sections.begin_section(lock.handle_id, request.thread_id, handle.opener_id)
                 self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=False)
+                self._invalidate_open_outputs(request.thread_id, node)
         return []
+
+    def _invalidate_open_outputs(self, thread_id: int, locked_node: Node) -> None:
+        """Make the reads of a lock's new holder reach the mount, which records their versions."""
+        process_ids = {get_process_id(thread_id), *list_ancestors(thread_id)}
+        for handle in list(self._handles.values()):
+            node = handle.node
+            is_mutable = is_output_path(node.path) and not self._tree.is_job_input(node.path)
+            if handle.opener_id in process_ids and is_mutable and node is not locked_node and not node.spool:
+                self._invalidate_pages(node)
 
     def _refresh_content(self, handle: _Handle, *, is_replaced: bool, may_retry: bool) -> None:
         """Move the handle's node to the latest content, unless that changes it under a reader that uses no lock."""
@@ -504,9 +520,13 @@ class OpenFiles:
                 return
         else:
             handle.is_stale = not self._refresh_readers(node, is_pinned=is_pinned)
+        self._invalidate_pages(node)
+
+    def _invalidate_pages(self, node: Node) -> None:
         body = abi.INVAL_INODE_OUT.pack(node.id)
         header = abi.OUT_HEADER.pack(abi.OUT_HEADER.size + len(body), abi.NOTIFY_INVAL_INODE, 0)
-        os.write(self.device_descriptor, header + body)
+        with contextlib.suppress(FileNotFoundError):  # The kernel has forgotten the node.
+            os.write(self.device_descriptor, header + body)
 
     def _refresh_readers(self, node: Node, *, is_pinned: bool) -> bool:
         if (current_node := self._nodes.find_node(node.path)) and current_node.is_being_written:

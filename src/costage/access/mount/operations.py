@@ -1,6 +1,7 @@
 """The mount's entry point, and the handlers of requests about names and attributes."""
 
 import errno
+import functools
 import mmap
 import os
 import posixpath
@@ -81,6 +82,8 @@ def serve_mount(
         files.device_id, files.device_descriptor = get_cached_file_identity(directory)[0], descriptor
         files.directory_locks.device_id = files.device_id
         handlers = Callers(shares, monitor, page_cache.requester_id).wrap_handlers(operations.handlers)
+        for opcode in (Opcode.LOOKUP, Opcode.READDIRPLUS):
+            handlers[opcode] = functools.partial(operations.run_with_directory_leases, handlers[opcode])
         channel = FuseChannel(descriptor, handlers, operations.undo_open, page_cache.requester_id, monitor.is_revoked)
         channel.serve_requests()
 
@@ -129,6 +132,16 @@ class _Operations:
         self._files.close_handle(request.id)
         self._files.directory_locks.record_release(request.id)
 
+    def run_with_directory_leases(self, handler: Handler, request: FuseRequest) -> Reply | None:
+        """Wait outside `handler`, whose time counts as the job's wait for data."""
+        is_lookup = request.opcode == Opcode.LOOKUP
+        path = self._nodes.get_node(request.node_id).path
+        if is_lookup:
+            path = posixpath.join(path, *_decode_names(request.body))
+        if is_output_path(path) and not (is_lookup and self._tree.is_job_input(path)):
+            self._files.directory_locks.acquire_leases(request.thread_id)
+        return handler(request)
+
     def _negotiate_features(self, request: FuseRequest) -> Reply:
         max_readahead, features = abi.INIT_IN.unpack_from(bytes(request.body).ljust(abi.INIT_IN.size, b"\0"))
         features &= sum(Feature)
@@ -157,7 +170,6 @@ class _Operations:
         if request.thread_id == self._page_cache.requester_id and (node := self._nodes.find_node(path)):
             return [self._encode_entry(self._nodes.record_lookup(node.entry, node.confirmed_at))]
         if is_output_path(path) and not self._tree.is_job_input(path):
-            self._files.directory_locks.acquire_leases(request.thread_id)
             self._tree.expansions.record_visit(request.thread_id, path)
         try:
             if not (entry := self._files.reopen_stale_path(request.thread_id, path)):
@@ -222,8 +234,6 @@ class _Operations:
         handle_id, first_index, remaining_size = abi.TRANSFER_IN.unpack_from(request.body)
         directory = self._nodes.get_node(request.node_id)
         if first_index == 0 or handle_id not in self._listings:
-            if is_output_path(directory.path):
-                self._files.directory_locks.acquire_leases(request.thread_id)
             is_listing_program = (program := get_program_name(request.thread_id)) in _LISTING_PROGRAMS
             allow_incomplete = is_listing_program or program == "rm"
             fetched_at = time.monotonic()

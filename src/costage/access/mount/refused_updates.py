@@ -39,20 +39,20 @@ class RefusedUpdates:
             contextvars.Context().run(self._mark_incomplete, node.path)
 
     def _fail_command(self, thread_id: int, path: str, spool: OutputSpool) -> bool:
-        """Return whether a process under the lock gets an error or fails."""
+        """Return whether a process under the lock is certain to fail. Any program may drop the error of `close`."""
         process_ids, exit_status = self._sections.list_lineage(thread_id), get_exit_status(thread_id)
-        if exit_status is None:
-            if not (is_shell(thread_id) or spool.writers.find_finalizing_interpreter(thread_id)):
-                return True
-        elif exit_status:
+        if exit_status:
             return True
-        else:
+        if exit_status == 0:
             del process_ids[0]
-        if process_ids and not is_in_signal_mask(process_ids[0], b"SigIgn", signal.SIGTERM):
+        elif not (is_shell(thread_id) or spool.writers.find_finalizing_interpreter(thread_id)):
+            return False
+        for process_id in process_ids[:1]:
+            is_fatal = not any(is_in_signal_mask(process_id, mask, signal.SIGTERM) for mask in (b"SigIgn", b"SigCgt"))
             with contextlib.suppress(OSError):
-                os.kill(process_ids[0], signal.SIGTERM)
-                _logger.error("costage: sent SIGTERM to process %d, whose update of %s failed", process_ids[0], path)
-                return True
+                os.kill(process_id, signal.SIGTERM)
+                _logger.error("costage: sent SIGTERM to process %d, whose update of %s failed", process_id, path)
+                return is_fatal
         return False
 
     def _mark_incomplete(self, path: str) -> None:
