@@ -29,6 +29,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | R8-9 | A rerun task resumes only from its output's size, a local file or an HTTPS read, and appends to that output outside the job's directory. It fails, since [a task that starts again looks the same](bug-r8-8-r8-9-checkpoint-evidence.md). The fix of R2-4 caused it. | `test_task_resumes_from_the_size_of_its_output` |
+| R10-6 | A signal handler writes or closes an output while its own thread saves it. The call raises `UsageError`; the fix of T11-9 caused it. | `test_signal_handler_saves_its_last_record_during_an_fsync` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files` |
 | K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
@@ -52,6 +53,19 @@ None has a test yet.
 | K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, and a forwarded connection has no reservation. See also [speed](#speed). |
 | K39 | With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
 | K42 | A job on thousands of small cold files was told 18 s, and waited 91 s on a loaded machine. |
+
+## Leads
+
+Models found these by reading, or saw them once. None has been tried.
+
+- A pickled uproot tree that was opened through `simplecache::` may read a later version.
+- The gateway ignores WebDAV's `If` header, and `If-Unmodified-Since` on a directory's `DELETE`. `costage rm -r FILE/` removes the file.
+- A failing `ak.to_parquet_row_groups` saves a partial file as complete.
+- An import drops a row that begins with `#### |`, and ignores a second header with another column order.
+- `admin backup` succeeds on a newly emptied state, and could replace a good file. A restore undoes a later `catalog remove`.
+- `cancel` and `ban` may not stop task starts while the agent is down. `logs` of a job at a removed site exits with 2.
+- Write records are keyed by path, so equal node-local paths on two machines may collide.
+- One stalled repair may block the others of its link, and new `--output-size` jobs may block a drain.
 
 ## Checks
 
