@@ -8,7 +8,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
-| K9, K3, T8-8 | Tasks or `{file}` runs overwrite a local result that [looks like no result](bug-k9-local-writes.md): it is in a cache or a temporary directory, is hidden or outside the submit directory and written under a lock, was read before the next run, is neither linked nor matched in a job with `--output` (where a shared scratch file is noticed only if the job mentions the submit directory), or is written by a daemon such as `sshd`. The job completes. | `test_tasks_do_not_overwrite_a_result_in_a_cache_directory` |
+| K9, K3, T8-8 | Tasks or `{file}` runs overwrite a local result that [looks like no result](bug-k9-local-writes.md): it is in a cache or a temporary directory, is hidden or outside the submit directory and written under a lock, was read before the next run or, if it is hidden or outside, the next task, is neither linked nor matched in a job with `--output` (where a shared scratch file is noticed only if the job mentions the submit directory), or is written by a daemon such as `sshd`. The job completes. | `test_tasks_do_not_overwrite_a_result_in_a_cache_directory` |
 
 ## Wrong answers
 
@@ -58,6 +58,7 @@ None has a test yet.
 
 Models found these by reading, or saw them once. None has been tried.
 
+- On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
 - A pickled uproot tree that was opened through `simplecache::` may read a later version.
 - The gateway ignores WebDAV's `If` header, and `If-Unmodified-Since` on a directory's `DELETE`. `costage rm -r FILE/` removes the file.
 - A failing `ak.to_parquet_row_groups` saves a partial file as complete.
