@@ -30,7 +30,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | R8-9 | A rerun task resumes only from its output's size, a local file or an HTTPS read, and appends to that output outside the job's directory. It fails, since [a task that starts again looks the same](bug-r8-8-r8-9-checkpoint-evidence.md). The fix of R2-4 caused it. | `test_task_resumes_from_the_size_of_its_output` |
 | R10-6 | A signal handler writes or closes an output while its own thread saves it. The call raises `UsageError`; the fix of T11-9 caused it. | `test_signal_handler_saves_its_last_record_during_an_fsync` |
-| control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files` |
+| control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
+| K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |
 | K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
 | copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`, since [its disk may be old](bug-tape-first-reads-logged-as-lost.md). Nothing is read twice. | `test_reboot_does_not_make_first_reads_count_as_lost_copies` |
@@ -51,8 +52,6 @@ None has a test yet.
 | --- | --- |
 | K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. [No promise covers these](security-limits.md). |
 | K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, and a forwarded connection has no reservation. See also [speed](#speed). |
-| K39 | With `--after`, a mistyped dataset name or output path fails only after the dependencies. |
-| K42 | A job on thousands of small cold files was told 18 s, and waited 91 s on a loaded machine. |
 
 ## Leads
 
