@@ -389,6 +389,14 @@ def test_capability_that_expires_during_an_agent_outage_only_delays_reads(sessio
 def test_failover_in_mid_stream_discards_partial_and_late_data(session, monkeypatch, forwarded_size, sends_remainder):
     """A proxy in front of one server closes, or stays mute until the read has ended, after `forwarded_size` bytes."""
     server, has_read_ended, was_interrupted = session.servers.servers["server0"], asyncio.Event(), threading.Event()
+    review_request = StallDetector.review_request
+
+    def review_after_interruption(detector, now, request):
+        """On a loaded machine the reader would avoid the slow proxy before it has forwarded enough."""
+        if was_interrupted.is_set():
+            return review_request(detector, now, request)
+        request.review_at = now + 0.01
+        return False
 
     async def forward_stream(reader, writer):
         while data := await reader.read(BLOCK_SIZE):
@@ -412,6 +420,7 @@ def test_failover_in_mid_stream_discards_partial_and_late_data(session, monkeypa
     address = f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
     monkeypatch.setitem(session.servers.servers, "server0", replace(server, address=address))
     monkeypatch.setattr(session, "key", object())
+    monkeypatch.setattr(StallDetector, "review_request", review_after_interruption)
     data = open_input(session, "/data/large").read()
     assert was_interrupted.wait(10)
     proxy.get_loop().call_soon_threadsafe(has_read_ended.set)
