@@ -59,7 +59,7 @@ Models found these by reading, or saw them once. None has been tried.
 
 - On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
 - A pickled uproot tree that was opened through `simplecache::` may read a later version.
-- The gateway ignores WebDAV's `If` header, and `If-Unmodified-Since` on a directory's `DELETE`. `costage rm -r FILE/` removes the file.
+- The gateway ignores WebDAV's `If` header.
 - A failing `ak.to_parquet_row_groups` saves a partial file as complete.
 - An import drops a row that begins with `#### |`, and ignores a second header with another column order.
 - `admin backup` succeeds on a newly emptied state, and could replace a good file. A restore undoes a later `catalog remove`.

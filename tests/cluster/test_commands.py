@@ -273,3 +273,10 @@ def test_ls_imports_no_slow_library(run_costage):
     report = run_costage("ls /data", env={"PYTHONPROFILEIMPORTTIME": "1"}).stderr
     modules = {line.rpartition("|")[2].strip() for line in report.splitlines()}
     assert modules & {"click", "aiohttp", "asyncio", "cryptography", "numpy", "rich"} == {"click"}
+
+
+def test_removal_of_a_directory_spares_a_file_with_its_name(run_costage, tmp_path):
+    (tmp_path / "result").write_text("1")
+    run_costage("put result /outputs/demo/no-directory")
+    assert "not a directory" in run_costage("rm -r /outputs/demo/no-directory/", 1).stderr
+    assert run_costage("cat /outputs/demo/no-directory").stdout == "1"

@@ -245,6 +245,19 @@ def test_update_in_place_fails_instead_of_dropping_a_later_version(testbed, tmp_
         testbed.run_function("east", update_file, "/outputs/demo/updated")
 
 
+def test_date_precondition_of_a_directory_covers_its_files(testbed):
+    def send_requests(directory):
+        send = GatewayConnection().fetch_reply
+        send("PUT", f"{directory}/a/b", b"1")
+        headers = {"If-Unmodified-Since": "Sat, 01 Jan 2005 00:00:00 GMT", "Destination": f"{directory}.new"}
+        assert [send(method, directory, headers=headers).status for method in ("COPY", "MOVE", "DELETE")] == [412] * 3
+        headers["If-Unmodified-Since"] = send("HEAD", f"{directory}/a/b").headers["Last-Modified"]
+        assert send("DELETE", directory, headers=headers).status == 204
+        assert send("HEAD", f"{directory}/a/b").status == 404
+
+    testbed.run_function("east", send_requests, "/outputs/demo/dated")
+
+
 def test_http_preconditions_and_fragments_protect_the_output(testbed):
     def send_requests(path):
         connection = GatewayConnection()

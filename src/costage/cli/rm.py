@@ -4,7 +4,7 @@ import click
 
 from costage.cli._files import complete_path, expand_paths
 from costage.client.client import Client
-from costage.model.errors import PathIsDirectoryError
+from costage.model.errors import PathIsDirectoryError, PathNotFoundError
 from costage.model.paths import is_job_directory, normalize_path
 
 
@@ -28,6 +28,8 @@ def command(paths: tuple[str, ...], recursive: bool) -> None:
         for entry in expand_paths(client, [path]):
             if entry.is_directory and not recursive:
                 raise PathIsDirectoryError(f"{entry.path} is a directory: use --recursive to remove its files")
+            if path.endswith("/") and not entry.is_directory:
+                raise PathNotFoundError(f"{path}: not a directory; omit the final slash to remove the file")
             files = client.list_directory(entry.path, recursive=True) if entry.is_directory else [entry]
             file_paths += [file.path for file in files]
     client.remove_outputs(file_paths)

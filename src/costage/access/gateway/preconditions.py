@@ -1,6 +1,7 @@
 """The conditional headers of RFC 9110, section 13."""
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from costage.access.entries import get_modification_time, get_version
 from costage.access.gateway.context import CLIENT, get_path, run_query
@@ -40,5 +41,9 @@ async def fetch_expected_content_id(request: web.Request) -> int | None:
         if "If-Match" in request.headers:
             raise web.HTTPPreconditionFailed(text=f"{error}\n") from None
         return ABSENT_CONTENT_ID
+    if entry.is_directory and request.if_unmodified_since:
+        # A directory has no time of its own, and the request applies to each file below it.
+        files = await run_query(lambda: list(request[CLIENT].list_directory(entry.path, recursive=True)))
+        entry = replace(entry, saved_at=max(map(get_modification_time, [entry, *files])))
     check_preconditions(request, entry)
     return entry.content_id
