@@ -11,5 +11,18 @@ The checker finished, with 15 reports. A model traced the blocked reads through 
 - The eighth output was whole. Its read began 0.6 s before the audit's timeout ended the client.
 
 The repeated recall probably followed a paused agent's stale damage report, which is now ignored. Three delayed reads, and two late notices under
-`reserve()`, are not explained. The audits after a restore, failed disks and a site's loss did not run. The checker still has no restore under load. The
+`reserve()`, are not explained. The audits after a restore, failed disks and a site's loss did not run. The
 [latest run on separate hosts](histories-after-the-rewrites.md) is older, and was not clean either.
+
+## Short histories with a restore and a drain under load
+
+Each had `--duration 170 --think-time 3 --fault-interval 8 --admin-operations restore drain --final-faults`, on the same loaded machine.
+
+| Seed | Faults | Commit | Reads; acknowledged writes | Result |
+| --- | --- | --- | --- | --- |
+| 4101 | 16, of disks and sites | b57c579 | 3,843; 501 | [Dropped jobs and surplus outputs](bug-restore-under-load.md). One late notice, while the machine stalled. Not run again. |
+| 4102 | 17, the same kinds | 6242162 | 5,115; 505 | Clean |
+| 4103 | 23, also kills | 44958ae | 4,558; 527 | Clean |
+| 4104 | 17, of all kinds | 713d03e | 4,955; 698 | [A corrupt file was recalled again](bug-t12-7-restore-forgets-recalls.md). Clean after the fix, at f47dd37. |
+
+The load ends on time even if late faults postpone a period, so its last faults may run without load.

@@ -22,6 +22,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
 | R8-6 | A task renames a copied trial result to match `--output`, and touches it or appends to it, and 64 other data files are newer. Every task saves the trial's data. | `test_old_trial_result_is_not_extended_under_another_name` |
 | K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
+| R9-5 | All control state is lost while a retry that the backup lacks runs without its agent, and has saved nothing. The next retry has its number, so both save. | `test_retry_after_the_loss_of_all_state_repeats_no_attempt_number` |
 
 ## Failures and hangs
 
@@ -43,6 +44,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | clients 10 | `rm -r JOB/*` of an unfinished job on the mount gets only aliases, and is refused; `rm -r JOB` works. | `test_wildcard_removes_the_files_of_a_failed_job` |
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
+| R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. Reproduced. | |
 
 ## Other promises
 

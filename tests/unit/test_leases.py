@@ -15,7 +15,7 @@ from costage.model.records import FileInfo, Replica, ReplicaRemoval, ReplicaStat
 from costage.model.state import ClusterState
 from costage.model.striping.domains import build_layout
 from costage.protocol.capabilities import KEY_SIZE, CapabilityAuthority
-from costage.protocol.user_api import OutputLease, RenewLeases
+from costage.protocol.user_api import ListLeases, OutputLease, RenewLeases
 
 AUTHORITY = CapabilityAuthority(bytes(KEY_SIZE))
 LAYOUT = build_layout(1, "east", {f"server{index}": 10**8 for index in range(4)})
@@ -151,3 +151,8 @@ async def test_short_leases_that_follow_each_other_are_reported_as_used_space(mo
         if file_id == 10:
             assert not agent.keeper.list_leased_replicas("east")
     assert 14 in [key.file_id for key in agent.keeper.list_leased_replicas("east")]
+
+
+async def test_agent_that_has_not_loaded_a_restore_reports_a_lease_under_its_new_file_id(monkeypatch):
+    await (agent := Agent(monkeypatch)).renew_leases([0])
+    assert await agent.keeper.list_leases(mock.Mock(), ListLeases([9], 0, [REPLICAS[0].content_id])) == [9]

@@ -656,3 +656,17 @@ async def test_agent_without_any_state_denies_no_output():
     lookups = mock.Mock(_state=ClusterState(), _follower=mock.AsyncMock())
     with pytest.raises(UnavailableError, match="no broker"):
         await LookupService._synchronize_state(lookups, has_outputs=True)
+
+
+@pytest.mark.parametrize("site_count", [1, 2])
+def test_drain_waits_for_the_last_replica_that_a_reader_may_have_open(cluster, site_count):
+    replicas = cluster.state.files.list_replicas(cluster.save_output("first").file_id)
+    sites = [replica.site for replica in replicas[:site_count]]
+    cluster.call(RemoveOutput(PATH))
+    request = SetDraining(tuple(name for name, each in cluster.state.servers.items() if each.site in sites), True)
+    layouts = [cluster.state.layouts[replica.layout_id] for replica in replicas]
+    for _ in range(10):
+        cluster.call(request, SERVICE)
+        cluster.advance_time(1)
+    cluster.apply_changes([*layouts, *(replace(replica, state=ReplicaState.DELETING) for replica in replicas)])
+    assert ["may be open" in reason for reason in cluster.call(request, SERVICE)] == [True, True] * (site_count - 1)

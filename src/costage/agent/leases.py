@@ -134,12 +134,8 @@ class LeaseKeeper:
             raise UnavailableError(f"the agent has not applied delta {request.sequence}") from None
         now = time.monotonic()
         content_ids = {key for expires_at, keys in self._leases.values() if now < expires_at for key in keys}
-        requested_ids = set(request.file_ids)
-        leased_ids = {
-            file_id
-            for key in content_ids
-            if (file_id := self._file_ids[key]) in requested_ids and self._list_replicas(key, file_id)
-        }
+        pairs = zip(request.file_ids, request.content_ids, strict=True)
+        leased_ids = {file_id for file_id, content_id in pairs if content_id in content_ids}
         first_known_id = self._first_new_file_id if now < self._started_at + RENEWAL_TIMEOUT else 0
         return [file_id for file_id in request.file_ids if file_id in leased_ids or file_id < first_known_id]
 
@@ -180,7 +176,11 @@ class LeaseKeeper:
         if not replicas:
             self._leased_since.clear()
             return
-        request = ListLeases([replica.file_id for replica in replicas], self._state.sequence)
+        request = ListLeases(
+            [replica.file_id for replica in replicas],
+            self._state.sequence,
+            [replica.content_id for replica in replicas],
+        )
         replies = await asyncio.gather(*(self._call_agent(agent.address, request) for agent in self._config.agents))
         leased_ids = {file_id for reply in replies for file_id in reply or ()}
         leased_sites = {replica.site for replica in replicas if replica.file_id in leased_ids}
@@ -193,7 +193,8 @@ class LeaseKeeper:
                 deferral.leased_at = now
             may_be_leased = None in replies and now < max(deferral.started_at, deferral.leased_at) + RENEWAL_TIMEOUT
             fits = deferral.disk_size <= free_sizes[replica.site]
-            if fits and (is_leased or may_be_leased) and not deferral.is_erased:
+            is_recorded = self._state.files.get_replica(replica.file_id, replica.site) == replica
+            if fits and is_recorded and (is_leased or may_be_leased) and not deferral.is_erased:
                 free_sizes[replica.site] -= deferral.disk_size
                 if now > deferral.tombstoned_at + _TOMBSTONE_RENEWAL_INTERVAL:
                     deferral.tombstoned_at = now

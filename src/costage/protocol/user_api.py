@@ -131,6 +131,8 @@ class ListLeases(Request[list[int]], frozen=True):
 
     file_ids: list[int]
     sequence: int
+    content_ids: list[int]
+    """One for each of `file_ids`, which differ between agents during a restore."""
 
 
 class LocatedFile(msgspec.Struct, frozen=True):

@@ -113,6 +113,8 @@ def keep_present_reruns(restored: ClusterState, present: ClusterState) -> None:
     for job_id in restored.jobs.keys() & present.jobs.keys():
         status, later = restored.job_statuses[job_id], present.job_statuses[job_id]
         if restored.jobs[job_id].submitted_at == present.jobs[job_id].submitted_at and status != later:
+            if was_rerun := max(later.attempt, later.last_lost_attempt) > status.attempt:
+                restored.apply(Removal("DiscardedResult", job_id))
             reruns = [tasks for attempt, tasks in later.rerun_tasks.items() if attempt > status.attempt]
             status = replace(
                 status,
@@ -122,7 +124,12 @@ def keep_present_reruns(restored: ClusterState, present: ClusterState) -> None:
                 last_lost_attempt=max(status.last_lost_attempt, later.last_lost_attempt, later.attempt),
             )
             # After the restore of an older backup, a retry has moved the completed job's results aside.
-            if reruns and status.state is JobState.COMPLETED and later.state is not JobState.COMPLETED:
+            if (
+                was_rerun
+                and status.removed_tasks
+                and status.state is JobState.COMPLETED
+                and later.state is not JobState.COMPLETED
+            ):
                 job, reason = restored.jobs[job_id], "the cluster was restored before a retry of the job had completed"
                 status = replace(
                     status, state=JobState.FAILED, reason_code="restored", reason=reason, ended_at=present.time

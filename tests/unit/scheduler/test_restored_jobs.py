@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from costage.model.errors import ConflictError
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
-from costage.model.records import FailedRecall, FileFailure, RecallDeferral, Removal
+from costage.model.records import DiscardedResult, FailedRecall, FileFailure, RecallDeferral, Removal
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.model.state import ClusterState
 from costage.model.tasks import encode_task_set, list_unfinished_tasks
@@ -104,3 +104,17 @@ def test_file_that_failed_after_the_backup_stays_failed(states):
         present.apply(record)
     keep_present_outputs(restored, present)
     assert all(restored.tables[name] == present.tables[name] for name in ("FileFailure", "FailedRecall"))
+
+
+def test_repeated_restore_keeps_the_effects_of_a_later_retry(states):
+    saved, present = states
+    present.apply(DiscardedResult(1, 0, present.time))
+    saved.replace_with(present)
+    present.apply(
+        replace(present.job_statuses[1], state=JobState.RUNNING, attempt=1, rerun_tasks={1: encode_task_set([0])})
+    )
+    for _ in range(2):
+        (restored := ClusterState()).replace_with(saved)
+        backup.keep_present_reruns(restored, present)
+        present = restored
+    assert (list_unfinished_tasks(present.jobs[1], present.job_statuses[1]), present.discarded_results) == ([0], {})

@@ -102,7 +102,22 @@ class DrainMonitor:
             return [f"the --output-size of {len(job_ids)} jobs, such as job {job_ids[0]}, needs the draining servers"]
         if site in self._layouts.draining_sites:
             return [f"the blocks of the draining servers at {site} are moving, one server at a time"]
-        return self._move_replicas(now, site)
+        return self._move_replicas(now, site) or self._list_reader_hazards(site)
+
+    def _list_reader_hazards(self, site: str) -> list[str]:
+        """A removed or replaced output is not moved, and its agent deletes it as soon as no reader has it open."""
+        files, servers = self._context.state.files, self._context.servers
+        for columns in files.iterate_columns(site):
+            is_deleting = columns["is_durable"] & (columns["state"] == ReplicaState.DELETING.value)
+            for file_id in columns["file_id"][is_deleting].tolist():
+                replicas = [
+                    each for each in files.list_replicas(file_id) if servers.is_usable_without(each, servers.lost)
+                ]
+                if any(each.site == site for each in replicas) and not any(
+                    servers.is_usable_without(each, servers.lost | servers.draining) for each in replicas
+                ):
+                    return [f"a removed or replaced output on the draining servers of {site} may be open"]
+        return []
 
     def _move_replicas(self, now: float, site: str) -> list[str]:
         """Continue to move the indispensable replicas whose cells could not move, and describe them.
