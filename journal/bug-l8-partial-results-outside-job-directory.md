@@ -13,6 +13,6 @@ file for 30 s to a process that has listed a directory above it, and to its desc
 **Rejected.** Refusing the listing of `/outputs/USER`. One checkpoint of a cancelled job would then break every search.
 
 **Cost.** A directory with an unfinished job's checkpoints or logs needs `allow_incomplete` to be searched, except by that job. A shell's completion counts
-as a listing.
+as a listing. So does Python's import from its working directory, which makes the requests of `glob.glob` (R12-4, open).
 
 **Tests.** `test_outputs_of_an_unfinished_job_outside_its_directory_are_no_selection`, `test_rename_by_the_user_makes_an_output_of_an_unfinished_job_selectable`.

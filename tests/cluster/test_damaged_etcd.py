@@ -8,7 +8,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from costage.store.codec import encode_value
+from costage.store.codec import LEADER_FORMAT_VERSION, encode_value
 from costage.store.etcd import connect_etcd
 from costage.testbed import Server, Site, Tape, Topology, wait_until
 from tests.output_load import check_outputs, find_leader_site, get_log_status, save_outputs, wait_for_etcd_member
@@ -31,7 +31,8 @@ def test_member_with_a_flipped_bit_is_replaced(testbed, is_running):
     process, key = testbed.get_process("etcd-west"), b"/costage/log/leader"
     directory = Path(process.data_directory)
     backend_path, replacement_count = directory / "member/snap/db", len(list(directory.glob("replaced-*")))
-    wait_until(lambda: key in backend_path.read_bytes())
+    pattern = re.compile(re.escape(key) + rb".{6,12}?\x2a." + bytes([LEADER_FORMAT_VERSION]), re.DOTALL)
+    wait_until(lambda: pattern.search(backend_path.read_bytes()))
     if is_running:
         monitor = wait_until(lambda: find_monitor(process.pid))
         monitor.kill()
@@ -39,7 +40,7 @@ def test_member_with_a_flipped_bit_is_replaced(testbed, is_running):
         testbed.faults.kill_process("etcd-west")
     with backend_path.open("r+b") as file:
         # A running member has the keys in memory, so the bit is in the value there.
-        for match in re.finditer(re.escape(key) + rb".{6,12}?\x2a.\x01", file.read(), re.DOTALL):
+        for match in pattern.finditer(file.read()):
             offset = match.end() + 5 if is_running else match.start() + 1
             os.pwrite(file.fileno(), bytes([match.string[offset] ^ 1]), offset)
     paths = [f"/outputs/demo/{is_running}/{index}" for index in range(2)]
@@ -60,7 +61,7 @@ def test_member_with_a_damaged_revision_is_not_believed_without_its_monitor(test
     leader_site = find_leader_site(testbed)
     healthy_site, damaged_site = (site for site in SITES if site != leader_site)
     process, paths = testbed.get_process(f"etcd-{damaged_site}"), ["/outputs/demo/revision/1"]
-    leader = encode_value(get_log_status(testbed, healthy_site).leader)
+    leader = encode_value(get_log_status(testbed, healthy_site).leader, LEADER_FORMAT_VERSION)
     pattern = re.compile(rb"\x18(.).?\x20.\x2a." + re.escape(leader), re.DOTALL)
     backend_path = Path(process.data_directory, "member/snap/db")
     wait_until(lambda: pattern.search(backend_path.read_bytes()))

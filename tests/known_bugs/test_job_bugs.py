@@ -1,5 +1,7 @@
 """Jobs that complete with a wrong result."""
 
+import sys
+
 import pytest
 
 from tests.known_bugs.support import (
@@ -37,6 +39,14 @@ def test_piped_glob_does_not_omit_a_failed_task(testbed, tmp_path):
     assert run_script(testbed, script, tmp_path, files_per_task=1).completed_task_count == 1
     status = run_script(testbed, ": {files}; echo $COSTAGE_MOUNT/outputs/demo/skims/*/a | xargs cat", tmp_path)
     check_promise(status.state != "completed", "the merge completed with one of two results")
+
+
+@mark_known_bug("R12-4")
+def test_python_import_does_not_block_a_named_checkpoint(testbed, tmp_path):
+    assert run_script(testbed, "echo | costage put - /outputs/demo/state; false", tmp_path).state == "failed"
+    script = f": {{files}}; cd $COSTAGE_MOUNT/outputs/demo; {sys.executable} -c 'import json; open(\"state\")'"
+    status = run_script(testbed, script, tmp_path)
+    check_promise(status.state == "completed", status.reason)
 
 
 @mark_known_bug("R8-9")
