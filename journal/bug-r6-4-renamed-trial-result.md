@@ -12,3 +12,4 @@
 
 **After a `touch` or an append (R8-6).** The time then differs. A private mapping shows that the inode was never truncated, and the task fails
 (`test_change_of_a_renamed_trial_result_fails_the_task`). Each mapping needs a descriptor, so only the 64 newest data files have one.
+A parameter file that is moved into an output and extended makes the same calls, and fails too (R12-3); `cp` avoids that.

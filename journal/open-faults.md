@@ -34,6 +34,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R10-6 | A signal handler writes or closes an output while its own thread saves it. The call raises `UsageError`; the fix of T11-9 caused it. | `test_signal_handler_saves_its_last_record_during_an_fsync` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
 | K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |
+| R12-1 | A task with several `{file}` runs or checked originals gets a signal without `SA_RESTART` in a shared, writable `mmap`. The call fails with `EINTR`. | `test_signal_interrupts_no_mapping_of_a_file_run` |
 | K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
 | copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`, since [its disk may be old](bug-tape-first-reads-logged-as-lost.md). Nothing is read twice. | `test_reboot_does_not_make_first_reads_count_as_lost_copies` |

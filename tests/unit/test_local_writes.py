@@ -1,7 +1,9 @@
 """A task fails exactly if it destroys another task's local file. Each worker has its own tracer, as on two machines."""
 
+import contextlib
 import functools
 import hashlib
+import itertools
 import os
 import shutil
 import signal
@@ -17,6 +19,7 @@ import pytest
 from costage.agent.compute.directories import read_outcome
 from costage.worker import collisions, write_tracer
 from costage.worker.errors import ShareError
+from costage.worker.inotify import IN_ACCESS, IN_MODIFY, Inotify
 from costage.worker.job_directory import JobDirectory, Launch, Share, ShareResult
 from costage.worker.mount import MOUNT_PREFIX
 from costage.worker.processes import WorkerProcess
@@ -186,7 +189,7 @@ def test_attempt_without_the_records_overwrites_only_its_own_files(job):
 
 
 def test_untraceable_task_fails_only_if_the_submit_directory_changes(job, monkeypatch):
-    def refuse_filter(traces_reads):
+    def refuse_filter(traces_reads, traces_mappings):
         raise OSError("seccomp is unavailable")
 
     monkeypatch.setattr(write_tracer, "SystemCallListener", refuse_filter)
@@ -331,3 +334,22 @@ def test_expired_lease_delays_a_write_and_kills_a_task_with_an_open_file(job, se
     with subprocess.Popen(["timeout", "60", "sh", "-c", "true" if expected_code else program], cwd=job.directory):
         assert job.run_attempt(script, [0]) == [expected_code]
     assert (job.directory / "result").exists() == (lease_path.read_text() == "inf\n") == (not expected_code)
+
+
+def test_signal_interrupts_no_mapping(job):
+    program = "import mmap, signal; signal.signal(signal.SIGALRM, lambda *_: None); signal.setitimer(0, 1e-3, 1e-3); "
+    program += "[mmap.mmap(0, 1).close() for _ in range(10000)]; signal.setitimer(0, 0)"
+    assert job.run_attempt(f"echo > counts; $PYTHON -c '{program}' <> counts", [0]) == [""]
+
+
+def test_reading_events_ends_although_the_queue_refills(tmp_path):
+    with contextlib.closing(Inotify(IN_ACCESS | IN_MODIFY)) as inotify, open(tmp_path / "scratch", "w+b") as file:
+
+        def add_events():
+            os.pwrite(file.fileno(), b"x", 0)
+            os.pread(file.fileno(), 1, 0)
+
+        inotify.add_watch(tmp_path / "scratch")
+        for _ in range(2000):
+            add_events()
+        assert len([add_events() for _ in itertools.islice(inotify.iterate_events(), 5000)]) == 4000

@@ -2,8 +2,10 @@
 
 import contextlib
 import ctypes
+import fcntl
 import os
 import struct
+import termios
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
@@ -38,16 +40,14 @@ class Inotify:
 
     def iterate_events(self) -> Iterator[tuple[int, str, int]]:
         """Yield the watch id, the name in a watched directory, and the mask of each queued event."""
-        with contextlib.suppress(BlockingIOError):
-            while data := os.read(self.descriptor, 1 << 16):
-                offset = 0
-                while offset < len(data):
-                    watch_id, mask, length = _EVENT_HEADER.unpack_from(data, offset)
-                    offset += _EVENT_HEADER.size + length
-                    self.has_overflowed |= bool(mask & _IN_Q_OVERFLOW)
-                    yield watch_id, os.fsdecode(data[offset - length : offset].rstrip(b"\0")), mask
-                if len(data) < 1 << 15:
-                    return  # The queue was empty, and a busy writer would refill it for ever.
+        # One read, because a busy writer would refill the queue for ever.
+        (size,) = struct.unpack("i", fcntl.ioctl(self.descriptor, termios.FIONREAD, bytes(4)))
+        data, offset = os.read(self.descriptor, size) if size else b"", 0
+        while offset < len(data):
+            watch_id, mask, length = _EVENT_HEADER.unpack_from(data, offset)
+            offset += _EVENT_HEADER.size + length
+            self.has_overflowed |= bool(mask & _IN_Q_OVERFLOW)
+            yield watch_id, os.fsdecode(data[offset - length : offset].rstrip(b"\0")) if length else "", mask
 
     def read_events(self) -> list[tuple[Path, int]]:
         """Return the path and the mask of each queued event."""

@@ -75,7 +75,7 @@ def _build_own_call_test() -> list[_Instruction]:
     return program
 
 
-def _build_call_filter(name: str, traces_reads: bool) -> list[_Instruction]:
+def _build_call_filter(name: str, traces_reads: bool, traces_mappings: bool) -> list[_Instruction]:
     match name:
         case "open" | "openat":
             program = _build_argument_test(FLAGS_INDEXES[name], _BPF_JUMP_IF_SET, [WRITE_FLAGS], _NOTIFY)
@@ -83,6 +83,8 @@ def _build_call_filter(name: str, traces_reads: bool) -> list[_Instruction]:
                 return [*program, _ALLOW]
             program += _build_argument_test(FLAGS_INDEXES[name], _BPF_JUMP_IF_SET, [os.O_DIRECTORY | os.O_PATH], _ALLOW)
             return [*program, *_build_own_call_test(), _NOTIFY]
+        case "mmap" if not traces_mappings:
+            return [_ALLOW]
         case "mmap":
             is_shared = (_BPF_JUMP_IF_EQUAL, 1, 0, mmap.MAP_SHARED)
             program = [(_BPF_LOAD, 0, 0, _ARGUMENTS_OFFSET + 8 * 3), is_shared, _ALLOW]
@@ -97,23 +99,23 @@ def _build_call_filter(name: str, traces_reads: bool) -> list[_Instruction]:
     return [_NOTIFY]
 
 
-def _build_filter(traces_reads: bool) -> list[_Instruction]:
+def _build_filter(traces_reads: bool, traces_mappings: bool) -> list[_Instruction]:
     program = [(_BPF_LOAD, 0, 0, _ARCHITECTURE_OFFSET)]
     for architecture, table in _CALL_TABLES.items():
         section = [(_BPF_LOAD, 0, 0, _NUMBER_OFFSET)]
         for number, name in table.items():
-            body = _build_call_filter(name, traces_reads)
+            body = _build_call_filter(name, traces_reads, traces_mappings)
             section += [(_BPF_JUMP_IF_EQUAL, 0, len(body), number), *body]
         program += [(_BPF_JUMP_IF_EQUAL, 0, len(section) + 1, architecture), *section, _ALLOW]
     return [*program, _ALLOW]
 
 
 class SystemCallListener:
-    def __init__(self, traces_reads: bool) -> None:
+    def __init__(self, traces_reads: bool, traces_mappings: bool) -> None:
         """Filter this thread and its future descendants, which can then gain no privileges. Raises OSError."""
         if (machine := os.uname().machine) not in _SECCOMP_CALL_NUMBERS:
             raise OSError(errno.ENOSYS, f"seccomp: unsupported architecture {machine}")
-        instructions = _build_filter(traces_reads)
+        instructions = _build_filter(traces_reads, traces_mappings)
         code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in instructions))
         program = struct.pack("HP", len(instructions), ctypes.addressof(code))
         call_libc("prctl", _PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))

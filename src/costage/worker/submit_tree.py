@@ -43,6 +43,10 @@ def _resolve_paths(paths: Iterable[str | None]) -> list[str]:
     return [real_path for path in paths if path and (real_path := resolve_path(os.getpid(), path))]
 
 
+def _list_temporary_directories(variables: dict[str, str]) -> list[str]:
+    return _resolve_paths([variables.get("TMPDIR"), "/tmp", "/var/tmp"])
+
+
 class SubmitTree:
     def __init__(self, directory: str, job_root: str, output_globs: Sequence[str] = ()) -> None:
         """`job_root` holds the supervisors' files, and may be below `directory`."""
@@ -61,16 +65,18 @@ class SubmitTree:
         is_sqlite_log = _SQLITE_SUFFIX.search(path) and os.path.exists(_SQLITE_SUFFIX.sub("", path))
         return not (is_sqlite_log or _INTERNAL_PATH.search(path))
 
-    def may_be_scratch_file(self, path: str) -> bool:
+    def may_be_scratch_file(self, path: str, process_id: int) -> bool:
         """Return whether a task's read of its own file may permit a later task's overwrite. This does not search."""
-        return not (self._output_globs or _is_visible_below(path, self.root) or is_below(path, "/dev/shm"))
+        if self._output_globs or _is_visible_below(path, self.root) or is_below(path, "/dev/shm"):
+            return False
+        return not self._is_located_in(path, _list_temporary_directories(_read_path_variables(process_id)))
 
     def classify_file(self, path: str, process_id: int) -> FileKind:
         """`path` has passed `may_contain`, and `process_id` is writing it. This may search for links."""
         variables = _read_path_variables(process_id)
         names = [name for name in variables if _CACHE_NAME.search(name) or _STATE_VARIABLE.fullmatch(name)]
         homes = _resolve_paths([variables.get("HOME"), os.path.expanduser("~")])
-        temporary_directories = _resolve_paths([variables.get("TMPDIR"), "/tmp", "/var/tmp"])
+        temporary_directories = _list_temporary_directories(variables)
         parent = os.path.dirname(path)
         if self._is_in_directory(path, _resolve_paths(["/dev/shm", *map(variables.get, names)])):
             return FileKind.CACHE
@@ -90,13 +96,17 @@ class SubmitTree:
         )
 
     def _is_in_directory(self, path: str, directories: list[str]) -> bool:
-        """Subdirectories of one that holds the submit directory may have results too, and so may a link's target."""
+        """A link's target may be a result anywhere."""
+        return self._is_located_in(path, directories) and (is_below(path, self.root) or not self.is_visible(path))
+
+    def _is_located_in(self, path: str, directories: list[str]) -> bool:
+        """Subdirectories of one that holds the submit directory may have results too."""
         return any(
             os.path.dirname(path) == directory != self.root
             if is_below(self.root, directory)
             else is_below(path, directory)
             for directory in directories
-        ) and (is_below(path, self.root) or not self.is_visible(path))
+        )
 
     def is_visible(self, path: str) -> bool:
         """Return whether names of the submit directory that are not hidden lead to `path`. This may search."""

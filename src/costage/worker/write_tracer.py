@@ -99,7 +99,10 @@ class WriteTracer:
         for function in (self._receive_calls, self._watch_descriptors):
             threading.Thread(target=self._run_thread, args=[function], daemon=True).start()
         try:
-            self._listener = SystemCallListener(traces_reads=original_digests is not None)
+            traces_reads = original_digests is not None
+            self._listener = SystemCallListener(
+                traces_reads, traces_mappings=bool(original_digests) or records.has_several_runs
+            )
             self._is_listening.set()
         except OSError as error:
             self._filter_error = str(error)
@@ -213,7 +216,7 @@ class WriteTracer:
             if self._has_exited.wait(POLL_INTERVAL):
                 return self._listener.resume_call(call, errno.EPERM)
         writes = TaskWrites(self._records, self._tree, self._task_index, call.thread_id)
-        is_watched = self._records.has_several_runs or self._tree.may_be_scratch_file(operation.path)
+        is_watched = self._records.has_several_runs or self._tree.may_be_scratch_file(operation.path, call.thread_id)
         runs = self._run_results if is_watched else None
         if runs and operation.mode is WriteMode.MAP:
             runs.record_mapping(operation.path)
