@@ -62,6 +62,7 @@ None has a test yet.
 Models found these by reading, or saw them once. None has been tried.
 
 - On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
+- A lost task repeats its appends to a local file: 54 rows instead of 36. An outage of the agent or of all brokers that outlasts the lease loses tasks with such a file open.
 - A pickled uproot tree that was opened through `simplecache::` may read a later version.
 - The gateway ignores WebDAV's `If` header.
 - A failing `ak.to_parquet_row_groups` saves a partial file as complete.
