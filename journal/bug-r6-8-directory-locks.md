@@ -15,4 +15,5 @@ The `flock` call itself reaches no file system, so it can neither wait nor fail.
 **Test.** `tests/cluster/test_mount_locks.py`, `test_lock_on_a_directory_or_an_archive_file_excludes_another_mount`.
 
 **Cost.** A process with an open directory pays a scan of its descriptors for each lookup of an output. The wait ends with `ENOLCK` after
-120 s, because a delayed lookup blocks creations in its directory, which can deadlock two mounts.
+120 s, because the request may have been non-blocking. Output directories have no cached attributes, so that the wait happens in the
+GETATTR of a path walk. It first happened in LOOKUP, which blocks creations in the directory, and deadlocked two mounts (R10-8).

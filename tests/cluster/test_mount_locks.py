@@ -109,6 +109,24 @@ def test_unlock_of_an_open_directory_admits_another_mount(run_scenario):
         assert read_version(f"{directory}/count") == (b"2", True)
 
 
+def test_wait_for_a_directory_lock_blocks_no_creation_by_another_process(run_scenario):
+    @run_scenario
+    def create_output(_, first, second):
+        descriptor = os.open(first, os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        assert (first / "count").exists()
+        waiter = subprocess.Popen(
+            ["flock", ".", sys.executable, "-ISc", "print(flush=True); open('done', 'w').close()"],
+            cwd=second,
+            stdout=subprocess.PIPE,
+        )
+        waiter.stdout.readline()
+        assert run_shell(': > "$0"', second / "output").returncode == 0
+        assert waiter.poll() is None
+        os.close(descriptor)
+        assert waiter.wait(60) == 0
+
+
 def test_creation_under_a_lock_is_refused_after_another_mount_has_created_the_output(run_scenario):
     @run_scenario
     def create_outputs(directory, first, second):

@@ -1,7 +1,7 @@
 """Extends `flock` on a directory to other mounts.
 
-The kernel grants such a lock itself and sends no request. The mount finds it in /proc when its holder first looks up or
-lists an output, and delays that request until the broker has granted the lock too.
+The kernel grants such a lock itself and sends no request. The mount finds it in /proc when its holder first searches an
+output directory, and delays that request until the broker has granted the lock too.
 """
 
 import contextlib
@@ -25,7 +25,7 @@ from costage.model.processes import list_process_directory, read_process_file, r
 _FLOCK_PATTERN = re.compile(rb"^lock:.* FLOCK +ADVISORY +(READ|WRITE) ", re.MULTILINE)
 _UNLOCK_POLL_INTERVAL = 0.2
 _GRANT_TIMEOUT = 120.0
-"""A delayed lookup blocks this mount's creations in its directory, for which the other holder may be waiting."""
+"""The holder may have used LOCK_NB, so its wait must end."""
 
 _logger = logging.getLogger(__name__)
 

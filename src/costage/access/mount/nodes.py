@@ -98,9 +98,8 @@ class Node:
         self.confirmed_at = time.monotonic()
 
     def get_cache_time(self) -> int:
-        if not is_output_path(self.path):
-            return _ARCHIVE_CACHE_TIME
-        return _OUTPUT_DIRECTORY_CACHE_TIME if self.entry.is_directory else 0
+        """Without cached attributes, a path walk sends GETATTR before it takes the kernel's lock on the directory."""
+        return 0 if is_output_path(self.path) else _ARCHIVE_CACHE_TIME
 
     def get_mode(self) -> int:
         mode = stat.S_IFDIR | 0o555 if self.entry.is_directory else stat.S_IFREG | 0o444
@@ -117,7 +116,9 @@ class Node:
 
     def encode_entry(self, *, is_name_constant: bool = False) -> bytes:
         name_time: float = self.get_cache_time() if is_name_constant else 0
-        if not (is_name_constant or is_output_path(self.path)):
+        if is_output_path(self.path):
+            name_time = _OUTPUT_DIRECTORY_CACHE_TIME * (is_name_constant and self.entry.is_directory)
+        elif not is_name_constant:
             name_time = max(0.0, self.confirmed_at + ARCHIVE_LOOKUP_LIFETIME - time.monotonic())
         seconds, nanoseconds = divmod(int(name_time * 1e9), 10**9)
         return abi.ENTRY_OUT.pack(self.id, seconds, self.get_cache_time(), nanoseconds) + self.encode_attributes()

@@ -82,7 +82,7 @@ def serve_mount(
         files.device_id, files.device_descriptor = get_cached_file_identity(directory)[0], descriptor
         files.directory_locks.device_id = files.device_id
         handlers = Callers(shares, monitor, page_cache.requester_id).wrap_handlers(operations.handlers)
-        for opcode in (Opcode.LOOKUP, Opcode.READDIRPLUS):
+        for opcode in (Opcode.GETATTR, Opcode.LOOKUP, Opcode.READDIRPLUS):
             handlers[opcode] = functools.partial(operations.run_with_directory_leases, handlers[opcode])
         channel = FuseChannel(descriptor, handlers, operations.undo_open, page_cache.requester_id, monitor.is_revoked)
         channel.serve_requests()
@@ -134,11 +134,8 @@ class _Operations:
 
     def run_with_directory_leases(self, handler: Handler, request: FuseRequest) -> Reply | None:
         """Wait outside `handler`, whose time counts as the job's wait for data."""
-        is_lookup = request.opcode == Opcode.LOOKUP
-        path = self._nodes.get_node(request.node_id).path
-        if is_lookup:
-            path = posixpath.join(path, *_decode_names(request.body))
-        if is_output_path(path) and not (is_lookup and self._tree.is_job_input(path)):
+        node = self._nodes.get_node(request.node_id)
+        if node.entry.is_directory and is_output_path(node.path):
             self._files.directory_locks.acquire_leases(request.thread_id)
         return handler(request)
 
