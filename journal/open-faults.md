@@ -9,6 +9,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
 | K9, K3, T8-8 | Tasks or `{file}` runs overwrite a local result that [looks like no result](bug-k9-local-writes.md): it is in a cache or a temporary directory, is hidden or outside the submit directory and written under a lock, was read before the next run or, if it is hidden or outside, the next task, is neither linked nor matched in a job with `--output` (where a shared scratch file is noticed only if the job mentions the submit directory), or is written by a daemon such as `sshd`. The job completes. | `test_tasks_do_not_overwrite_a_result_in_a_cache_directory` |
+| D10 | All control state and both replicas of an output are lost, one by a rollback, and the backup is over 7 days old. The output [counts as removed](bug-restore-removes-lost-output.md), so datasets shrink. | |
 
 ## Wrong answers
 
@@ -47,6 +48,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
 | R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. Reproduced. | |
+| T12-6 | Quotas that an operator sets exceed the output space. Other users' saves take a job's `--output-size`, and it fails. | |
+| R9-6 | A job is excluded with `rm -r` after the backup. It refuses globs again after the restore. | |
 
 ## Other promises
 
@@ -79,6 +82,8 @@ Many fixes have a regression test that was never seen to fail, or no second run 
 
 A model reviewed the checks that had been loosened. Each of these can hide a bug:
 
+- A history's load ends on time, so postponed faults may run without load.
+- A restore under load excuses a lost lease, a missed deadline or a digest job's failure, like any fault. Two of the five such histories found bugs, since fixed.
 - K62: `measure_reads` repeats the reads that had a failover, up to 80% of them, and counts none of their bytes.
 
 The disk audit's wait for leases (K58) and the changes to the planted defects (K61) are justified.
