@@ -10,5 +10,5 @@
 
 **Test.** tests/unit/scheduler/test_stalled_jobs.py.
 
-**Cost.** Workers at a site that is only cut off may run until it returns, beside a retry. Their attempt can save
-nothing.
+**Cost.** Workers at a site that is only cut off may run until it returns, and their attempt can save nothing. Shares without
+`--output` may still write in the job's directory, so their retry is refused until the agent reports or the time limit has passed.

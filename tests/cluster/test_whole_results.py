@@ -523,7 +523,7 @@ def test_outputs_of_a_job_that_is_newer_than_the_backup_are_a_partial_result(tes
         return status.id
 
     def check_outputs():
-        with pytest.raises(costage.ConflictError, match=f"record of job {job_id}"):
+        with pytest.raises(costage.ConflictError, match=f"job {job_id} is failed, and 1 of its 2 tasks are unfinished"):
             read_outputs(job_id)
         client = costage.Client(allow_incomplete=True)
         [entry] = client.list_complete_directory(f"/outputs/demo/{job_id}", recursive=True)

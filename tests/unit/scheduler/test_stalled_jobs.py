@@ -12,7 +12,7 @@ from costage.broker.admission.space import MAX_OVERTAKE_COUNT
 from costage.broker.cache.eviction import UNNEEDED, UNRETAINED, Allowance, Candidates
 from costage.broker.jobs.reasons import Reason
 from costage.broker.jobs.specs import MAX_TIME_LIMIT
-from costage.model.errors import JobRefusedError
+from costage.model.errors import ConflictError, JobRefusedError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec, RevokePolicy
 from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
@@ -53,6 +53,10 @@ def test_job_that_is_cancelled_at_a_lost_site_releases_its_booking(create_model)
     model.call(CancelJob(str(job_id)))
     model.advance(model.config.server_lost_timeout + 2)
     assert not model.state.job_plans
+    model.advance(model.state.job_statuses[job_id].started_at + 3600 - 1 - model.now)
+    with pytest.raises(ConflictError, match="may still write"):
+        model.call(RetryJob(str(job_id), ResourceChanges(site="east")))
+    model.advance(2)
     model.call(RetryJob(str(job_id), ResourceChanges(site="east")))
     model.wait_for_state(job_id, "completed")
 
