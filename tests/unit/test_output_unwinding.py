@@ -6,7 +6,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from costage.client.write.forked_saves import _SHARED_ATTRIBUTES
 from costage.client.write.output import OutputFile
+
+
+def create_uploader():
+    return Mock(is_append_only=False, **dict.fromkeys(_SHARED_ATTRIBUTES))
 
 
 @contextlib.contextmanager
@@ -19,7 +24,7 @@ def close_in_finally(file):
 
 @pytest.mark.parametrize("wrap_file", [contextlib.closing, io.TextIOWrapper, close_in_finally])
 def test_wrappers_save_only_without_an_exception(wrap_file):
-    uploader = Mock()
+    uploader = create_uploader()
     with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
         for _ in range(3):
             stack.enter_context(wrap_file(OutputFile(uploader, "wb")))
@@ -31,10 +36,10 @@ def test_wrappers_save_only_without_an_exception(wrap_file):
 
 
 def test_close_in_an_except_clause_saves():
-    uploader = Mock()
+    uploader = create_uploader()
     file = OutputFile(uploader, "wb")
     try:
-        with contextlib.closing(OutputFile(Mock(), "wb")):
+        with contextlib.closing(OutputFile(create_uploader(), "wb")):
             raise ZeroDivisionError
     except ZeroDivisionError:
         file.close()
@@ -42,7 +47,7 @@ def test_close_in_an_except_clause_saves():
 
 
 def test_file_opened_during_cleanup_is_saved():
-    uploader = Mock()
+    uploader = create_uploader()
     with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
         stack.callback(lambda: OutputFile(uploader, "wb").close())
         raise ZeroDivisionError
