@@ -45,6 +45,8 @@ def parse_dump(text, **options):
         "Files by tape, position, path\n#path,size,adler32,vid,fseq\n#/b,3,1,V01,8\n/data/a,3,024d0127,V01,7\n",
         'run,path,size,adler32,vid,fseq\n"# a, b",,,,,\n# 6,/b,3,1,V01,8\n"#7",/data/a,3,024d0127,V01,7\n',
         'path,size,adler32,vid,fseq,note\n/data/a,3,024d0127,V01,7,"first, and\n# second line"\n',
+        "#path,size,adler32,vid,fseq\n# Path,Bytes,adler32,vid,fseq\n#### 1,2,3,4,5\n####\n/data/a,3,024d0127,V01,7\n",
+        "path,size,adler32,vid,fseq" + "\n" * 50 + "# file, file\n# by tape, path, size\n/data/a,3,024d0127,V01,7\n",
     ],
 )
 def test_every_spelling_gives_the_same_file(text):
@@ -101,6 +103,10 @@ def test_formats_and_options(text, options, path, checksum):
         ('path\tsize\tadler32\tnote\n/a\t3\t1\t"\n/b\t3\t1\t"\n', "line 2: a quoted value ends only in line 3"),
         ('note,path,size,adler32\n",/a,3,1\n",/b,3,1\n', "line 2: a quoted value ends only in line 3"),
         ("/a,3,1\npath,size,checksum\n/b,3,1\n", "line 1: found a row above the header"),
+        ("date | path | size | adler32\n1 | /a | 3 | 1\n#### | /b | 3 | 1\n", "line 3: .* may be a comment or a row"),
+        ("#path,size,adler32\n/a,3,1\n#path,adler32,size\n/b,1,3\n", "line 3: .* header with other columns"),
+        ("path,size,fseq,adler32\n/a,3,7,1\n# path,fseq,size,adler32\n/b,8,3,1\n", "line 3: .* header with other"),
+        ("#size,path,adler32\n3,/a,1\npath,size,adler32\n/b,3,1\n", "line 2: found a row above the header"),
         ("path,size,checksum,adler32\n/a,3,1,2\n", "line 2: the checksum '1' contradicts the adler32 '2'"),
     ],
 )
@@ -135,3 +141,8 @@ def test_namespace_that_is_cut_anywhere_gives_no_wrong_path(text):
         with contextlib.suppress(UsageError):
             paths = DiskPaths(split_lines(text[:length]))
             assert all(paths.get_path(key) in (None, whole_paths.get_path(key)) for key in ("7", "71", "8"))
+
+
+def test_namespace_with_a_second_column_order_is_refused():
+    with pytest.raises(UsageError, match=r"line 3: .* header with other columns"):
+        DiskPaths(split_lines("diskId,path,link\n1,/a,/b\ndiskId,link,path\n2,/c,/d\n"))

@@ -1,5 +1,6 @@
 """Splits catalog dumps into rows of named text fields, whichever program wrote them."""
 
+import contextlib
 import csv
 import functools
 import itertools
@@ -54,11 +55,31 @@ def _split_line(line: str, delimiter: str) -> list[str]:
     return next(csv.reader([line[:10_000]], delimiter=delimiter, skipinitialspace=True), [])
 
 
+def _parse_header(cells: list[str]) -> dict[str, int] | None:
+    """Return the columns of `cells` if they name all fields that a dump or a namespace table needs."""
+    with contextlib.suppress(UsageError):
+        columns = _map_columns(tuple(cells))
+        has_content = "size" in columns and not columns.keys().isdisjoint(CHECKSUM_FIELDS)
+        if "path" in columns and "/" not in cells[columns["path"]] and (has_content or "disk_id" in columns):
+            return columns
+    return None
+
+
+def _reject_other_header(number: int, cells: list[str], columns: dict[str, int]) -> None:
+    if _parse_header(cells) not in (None, columns):
+        raise UsageError(f"line {number}: found a second header with other columns: import each table by itself")
+
+
 def _split_lines(
-    lines: Iterable[str], delimiter: str, min_width: int, first_number: int = 1
+    lines: Iterable[str], delimiter: str, min_width: int, first_number: int = 1, columns: dict[str, int] | None = None
 ) -> Iterator[tuple[int, list[str]]]:
-    """Yield the cells of each row that is neither empty nor a comment. A row has at least `min_width` cells."""
+    """Yield the cells of each row that is neither empty nor a comment. A row has at least `min_width` cells.
+
+    A comment that is a header must have the same `columns`.
+    """
     number = row_number = first_number - 1
+    # A spreadsheet shows a value that is too wide as ####, which padding may follow.
+    certain_comment = re.compile(rf"#[ /]|#+ (?! *{re.escape(delimiter)})")
     is_row_start = True
 
     def skip_comments() -> Iterator[str]:
@@ -66,12 +87,15 @@ def _split_lines(
         nonlocal number, row_number, is_row_start
         for number, line in enumerate(lines, first_number):
             if is_row_start and _is_comment(line):
+                cells = _split_line(line, delimiter)
                 # A first value such as a spreadsheet's #N/A also starts with the comment sign.
-                if not re.match("#+ |#/", line.lstrip()) and _has_row_values(_split_line(line, delimiter), min_width):
+                if not certain_comment.match(line.lstrip()) and _has_row_values(cells, min_width):
                     raise UsageError(
                         f"line {number}: {line.strip()[:40]!r} may be a comment or a row:"
                         " put a space after the #, or correct or quote the value"
                     )
+                if columns:
+                    _reject_other_header(number, cells, columns)
                 continue
             row_number, is_row_start = number if is_row_start else row_number, False
             yield line
@@ -100,13 +124,18 @@ def _read_table(lines: Iterator[str], header_index: int, header: list[str], deli
     columns = _map_columns(tuple(header))
     width = max(index for index, name in enumerate(header) if name.strip()) + 1
     required_width = max(index for field, index in columns.items() if field not in ("cartridge", "position")) + 1
+    has_earlier_header = False
     for number, line in enumerate(list(itertools.islice(lines, header_index + 1))[:-1], start=1):
         cells = _split_line(line, delimiter)
-        if not _is_comment(line) and _has_row_values(cells, required_width) and "/" in cells[columns["path"]]:
+        is_row = _has_row_values(cells, required_width) and "/" in cells[columns["path"]]
+        if not _is_comment(line) and (is_row or (has_earlier_header and _has_row_values(cells, 2))):
             yield number, UsageError(f"found a row above the header, which is in line {header_index + 1}")
+        has_earlier_header |= _parse_header(cells) is not None
     latest_line = ""
-    rows = _split_lines((latest_line := line for line in lines), delimiter, required_width, header_index + 2)
+    rows = _split_lines((latest_line := line for line in lines), delimiter, required_width, header_index + 2, columns)
     for number, cells in rows:
+        if cells[0] in header:
+            _reject_other_header(number, cells, columns)
         if len(cells) < required_width or any(map(str.strip, cells[width:])):
             yield number, UsageError(f"found {len(cells)} columns separated by {delimiter!r}: expected {width}")
         elif cells != header:
