@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from costage.agent.compute.logs import read_logs
 from costage.cli._jobs import MAX_BUFFERED_LINE_LENGTH, relay_logs
 from costage.client import jobs
+from costage.client.session import Session
 from costage.model.errors import UnavailableError
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec, JobState, JobStatus
 from costage.model.tasks import assign_reruns, encode_task_set, find_counted_attempts
@@ -69,3 +70,14 @@ def test_long_lines_of_concurrent_workers_stay_whole(capsysbinary, prefix_lines)
     relay_logs(chunks, prefix_lines=prefix_lines)
     lines = [(b"[%d] " % index) * prefix_lines + line for line in b"".join(parts).split() for index in range(2)]
     assert capsysbinary.readouterr().out.splitlines() == lines
+
+
+@pytest.mark.parametrize("state", [JobState.COMPLETED, JobState.FAILED])
+def test_logs_at_a_removed_site_are_unavailable(state):
+    view = Mock(id=1, kind=JobKind.COMPUTE, state=state, site="gone", attempt=0, task_count=2, excluded_task_count=0)
+    session = Mock(config=Mock(grace_period=1, sites=[], agents=[]))
+    session.call = lambda request, timeout=None, site=None: Session._rank_agents(session, site) if site else view
+    job = jobs.Job(session, view)
+    for chunks in (job.read_logs(), job.read_attempt_logs(0)):
+        with pytest.raises(UnavailableError, match="site gone of job 1 is not in the configuration"):
+            list(chunks)

@@ -171,6 +171,8 @@ class Job:
 
     def _read_site_logs(self, site: str, request: ReadLogs) -> Generator[LogChunk, None, Logs]:
         """Yield chunks and advance the request's offsets until none arrives in time. Return the last reply."""
+        if all(each.name != site for each in self._session.config.sites):
+            raise UnavailableError(f"the site {site} of job {self.id} is not in the configuration")
         while True:
             logs = self._session.call(request, site=site)
             for chunk in logs.chunks:
