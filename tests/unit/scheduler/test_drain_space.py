@@ -63,3 +63,15 @@ def test_submission_reserves_no_space_of_a_drained_server(create_model):
     with pytest.raises(JobRefusedError, match="draining"):
         model.submit("/data/a", output_size=9 * 10**8)
     model.submit("/data/a", output_size=4 * 10**8)
+
+
+def test_jobs_that_are_submitted_during_a_drain_do_not_block_it(create_model):
+    model = create_model(
+        {"a": 1}, sites=(Site("archive", 0, (Server(3, 10**9),)), Site("east", 20, (Server(3, 10**9),)))
+    )
+    model.call(SetUserPolicy(UserPolicy("demo", output_quota=10**10)))
+    model.call(SetDraining(("server-archive-0",), True), Identity("admin", is_admin=True))
+    model.wait_for_state(model.submit("/data/a", runtime=1000, output_size=4 * 10**8), "running")
+    with pytest.raises(JobRefusedError, match="draining"):
+        model.submit("/data/a", runtime=1000, output_size=4 * 10**8)
+    drain_servers(model, ("server-archive-0",))

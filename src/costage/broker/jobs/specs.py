@@ -174,7 +174,15 @@ def check_free_output_size(context: BrokerContext, job: Job) -> None:
             (get_present_quota(context, job.user) or 0) - used_size, 0
         )
     if context.servers.draining:
-        free_sizes["the space for outputs without the draining servers"] = compute_undrained_output_size(context)
+        subject = "the space for outputs without the draining servers"
+        free_size, status = compute_undrained_output_size(context), context.state.job_statuses.get(job.job_id)
+        is_new_reservation = job.spec.output_size and (status is None or status.state.is_final)
+        # Until these servers are lost, the drain waits for the sum of all reservations.
+        if is_new_reservation and free_size < get_free_output_size(context):
+            reserved_size += context.output_reservations.sum_other_reservations(job.user)
+            subject += f", of which other jobs reserve {format_size(reserved_size)}" if reserved_size else ""
+            free_size = max(free_size - reserved_size, 0)
+        free_sizes[subject] = free_size
     for subject, free_size in free_sizes.items():
         if size > free_size:
             raise JobRefusedError(
