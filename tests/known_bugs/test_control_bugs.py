@@ -1,11 +1,19 @@
 """Open faults of the control plane and the scheduler."""
 
+import itertools
+
 import psutil
+import pytest
 from msgspec.structs import replace
 
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import build_model_config
+from costage.model.errors import QuotaExceededError
+from costage.model.identity import Identity
 from costage.model.jobs import JobSpec
+from costage.model.records import UserPolicy
+from costage.protocol.admin_api import SetUserPolicy
+from costage.protocol.upload_api import ReserveUpload, UploadSpec
 from costage.testbed import Server, Site, Tape, Topology
 from tests.known_bugs.support import check_promise, mark_known_bug, read_output
 from tests.unit.scheduler.conftest import FILE_SIZE, CheckedModel
@@ -70,3 +78,24 @@ def test_output_survives_the_loss_of_one_site_and_the_reversion_of_another(start
             check_promise(read_output(testbed, path) == (b"1", True), "the output is lost")
         finally:
             member.kill()
+
+
+@mark_known_bug("T12-6")
+@pytest.mark.parametrize(("site_count", "quota"), [(2, 10**10), (3, None)])
+def test_other_users_take_no_reserved_output_space(site_count, quota):
+    def count_accepted_uploads(identity):
+        for index in itertools.count():
+            spec = UploadSpec(str(index), f"/outputs/{identity.user}/part-{index}", 5 * 10**7, False, "east")
+            try:
+                model.call(ReserveUpload(spec), identity)
+            except QuotaExceededError:
+                return index
+
+    sites = tuple(Site(name, 20, (Server(2, 2 * 10**9),)) for name in ("archive", "east", "west")[:site_count])
+    model = CheckedModel(build_model_config(Topology(sites=sites)), [File("/data/a/0", FILE_SIZE, "a", 0)])
+    job_id = model.wait_for_state(model.submit("/data/a", runtime=100, output_size=4 * 10**8), "running").id
+    for user in ("ada", "bob", "carol"):
+        model.call(SetUserPolicy(UserPolicy(user, output_quota=quota)))
+        count_accepted_uploads(Identity(user))
+    upload_count = count_accepted_uploads(Identity("demo", job_id=job_id))
+    check_promise(upload_count >= 8, f"{upload_count} of the 8 uploads within the reservation were accepted")
