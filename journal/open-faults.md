@@ -48,7 +48,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
 | R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. Reproduced. | |
-| T12-6 | Quotas that an operator sets exceed the output space. Other users' saves take a job's `--output-size`, and it fails. | |
+| T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](bug-t12-6-saves-take-reserved-space.md), and it fails. | `test_other_users_take_no_reserved_output_space` |
+| late start | A job is cancelled, also by a ban, while its site's agent is down. Its workers hear only from that agent, so their commands go on, and assigned tasks and `{file}` runs start until the lease expires, within `server_lost_timeout`. They can write local files, but no output. | `test_no_command_starts_after_a_cancellation_while_the_agent_is_down` |
 | R9-6 | A job is excluded with `rm -r` after the backup. It refuses globs again after the restore. | |
 
 ## Other promises
@@ -69,11 +70,9 @@ Models found these by reading, or saw them once. None has been tried.
 - A pickled uproot tree that was opened through `simplecache::` may read a later version.
 - The gateway ignores WebDAV's `If` header.
 - A failing `ak.to_parquet_row_groups` saves a partial file as complete.
-- An import drops a row that begins with `#### |`, and ignores a second header with another column order.
 - `admin backup` succeeds on a newly emptied state, and could replace a good file. A restore undoes a later `catalog remove`.
-- `cancel` and `ban` may not stop task starts while the agent is down. `logs` of a job at a removed site exits with 2.
 - Write records are keyed by path, so equal node-local paths on two machines may collide.
-- One stalled repair may block the others of its link, and new `--output-size` jobs may block a drain.
+- One stalled repair may block the others of its link.
 
 ## Checks
 
