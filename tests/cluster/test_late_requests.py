@@ -258,6 +258,21 @@ def test_date_precondition_of_a_directory_covers_its_files(testbed):
     testbed.run_function("east", send_requests, "/outputs/demo/dated")
 
 
+def test_webdav_if_header_is_refused_instead_of_ignored(testbed):
+    def send_requests(path):
+        send = GatewayConnection().fetch_reply
+        send("PUT", path, b"first")
+        headers = {"If": f"([{send('HEAD', path).headers['ETag']}])", "Destination": f"{path}.new"}
+        send("PUT", path, b"second")
+        assert send("PUT", path, b"stale", headers=headers).status == 400
+        assert [send(method, path, headers=headers).status for method in ("GET", "COPY", "MOVE", "DELETE")] == [400] * 4
+        assert send("HEAD", f"{path}.new").status == 404
+        with costage.open(path) as file:
+            assert file.read() == b"second"
+
+    testbed.run_function("east", send_requests, "/outputs/demo/webdav-if")
+
+
 def test_http_preconditions_and_fragments_protect_the_output(testbed):
     def send_requests(path):
         connection = GatewayConnection()

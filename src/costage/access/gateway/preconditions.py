@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from costage.access.entries import get_modification_time, get_version
 from costage.access.gateway.context import CLIENT, get_path, run_query
 from costage.access.gateway.headers import join_header_lines
-from costage.model.errors import PathNotFoundError
+from costage.model.errors import PathNotFoundError, UsageError
 from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
 
 
@@ -18,7 +18,13 @@ def _matches_etag(header: str, entry: Entry) -> bool:
     return not {"*", format_etag(entry)}.isdisjoint(map(str.strip, header.split(",")))
 
 
+def _reject_webdav_condition(request: web.Request) -> None:
+    if "If" in request.headers:
+        raise UsageError(f"{get_path(request)}: the If header is not supported: use If-Match or If-None-Match")
+
+
 def check_preconditions(request: web.Request, entry: Entry) -> None:
+    _reject_webdav_condition(request)
     headers = join_header_lines(request)
     if "If-Match" in headers:
         if not _matches_etag(headers["If-Match"], entry):
@@ -33,6 +39,7 @@ def check_preconditions(request: web.Request, entry: Entry) -> None:
 
 async def fetch_expected_content_id(request: web.Request) -> int | None:
     """Check the preconditions of a change, and return the version that met them, which the commit must still find."""
+    _reject_webdav_condition(request)
     if not any(name in request.headers for name in ("If-Match", "If-None-Match", "If-Unmodified-Since")):
         return None
     try:
