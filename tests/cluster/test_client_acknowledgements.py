@@ -13,6 +13,7 @@ import sys
 import zipfile
 from unittest.mock import patch
 
+import awkward
 import fsspec
 import pyarrow.parquet
 import pytest
@@ -474,3 +475,23 @@ def test_cached_update_and_explicit_commit_are_saved_once(testbed, path):
         return read_output(path)
 
     assert testbed.run_function("east", write_files) == b"new+"
+
+
+@pytest.mark.parametrize("prefix", ["", "simplecache::"])
+def test_failed_iterator_of_row_groups_saves_no_parquet_file(testbed, path, prefix):
+    def generate_row_groups():
+        yield awkward.Array({"x": [1, 2]})
+        raise ZeroDivisionError
+
+    def write_files():
+        save_output(path, b"old")
+        log_file = costage.open(f"{path}.log", "wb")
+        try:
+            awkward.to_parquet_row_groups(generate_row_groups(), url := f"{prefix}costage://{path}")
+        except ZeroDivisionError:
+            assert read_output(path) == b"old"
+            log_file.close()
+            awkward.to_parquet_row_groups(iter([awkward.Array({"x": [3]})] * 2), url)
+        return read_output(f"{path}.log"), awkward.from_parquet(f"costage://{path}").x.tolist()
+
+    assert testbed.run_function("east", write_files) == (b"", [3, 3])

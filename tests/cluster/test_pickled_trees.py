@@ -40,3 +40,26 @@ def test_tree_in_another_process_reads_its_version_or_raises(testbed, tmp_path):
     testbed.run_function("east", write_events, URL, 2)
     with pytest.raises(costage.ConflictError):
         testbed.run_function("east", read_first_value, remote_tree)
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache", "blockcache"])
+def test_cached_tree_in_another_process_reads_its_version_or_raises(testbed, cache):
+    testbed.run_function("east", write_events, URL, 1)
+    pickled_tree = testbed.run_function("east", lambda: pickle.dumps(uproot.open(f"{cache}::{URL}")["Events"]))
+    assert testbed.run_function("east", read_first_value, pickled_tree) == 1
+    testbed.run_function("east", write_events, URL, 2)
+    with pytest.raises(costage.ConflictError):
+        testbed.run_function("east", read_first_value, pickled_tree)
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache", "blockcache"])
+def test_open_tree_raises_after_a_replacement_through_its_cache(testbed, cache):
+    def read_trees(url):
+        write_events(url, 1)
+        tree = uproot.open(url)["Events"]
+        write_events(url, 2)
+        with pytest.raises(costage.ConflictError):
+            tree["x"].array(library="np")
+        return int(uproot.open(url)["Events"]["x"].array(library="np")[0])
+
+    assert testbed.run_function("east", read_trees, f"{cache}::{URL}") == 2

@@ -23,7 +23,7 @@ from fsspec.utils import isfilelike, stringify_path
 from costage.access.entries import get_modification_time
 from costage.access.fsspec_caches import refuse_interrupted_commit
 from costage.access.fsspec_wrappers import wrap_codecs
-from costage.access.uproot_sources import register_source_reducer
+from costage.access.uproot_sources import install_source_hooks
 from costage.client.client import Client
 from costage.client.copying import Copy, copy_file, describe_incomplete_output, download_file, request_recalls
 from costage.client.reservation_monitor import refuse_read
@@ -207,7 +207,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         super().__init__(**options)
-        register_source_reducer()
+        install_source_hooks()
         self._client = Client(config, site, token, timeout=wait_timeout, allow_incomplete=allow_incomplete)
         self._wait_timeout = wait_timeout
         self._content_ids: OrderedDict[str, int] = OrderedDict()
@@ -224,6 +224,11 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             self._content_ids.clear()
         else:
             self._content_ids.pop(self._strip_protocol(path), None)
+
+    @staticmethod
+    def _get_kwargs_from_urls(path: str) -> dict[str, Any]:
+        install_source_hooks()  # fsspec may reuse a cache whose file system is older than the import of uproot.
+        return {}
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:

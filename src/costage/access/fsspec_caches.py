@@ -22,9 +22,14 @@ def _get_target(filesystem: AbstractFileSystem) -> AbstractFileSystem:
     return _get_target(filesystem.fs) if isinstance(filesystem, CachingFileSystem) else filesystem
 
 
+def find_costage_filesystem(filesystem: AbstractFileSystem) -> AbstractFileSystem | None:
+    if (target := _get_target(filesystem)).protocol == "dir":
+        return find_costage_filesystem(target.fs)
+    return target if target.protocol == "costage" else None
+
+
 def _is_backed_by_costage(filesystem: AbstractFileSystem) -> bool:
-    target = _get_target(filesystem)
-    return _is_backed_by_costage(target.fs) if target.protocol == "dir" else bool(target.protocol == "costage")
+    return find_costage_filesystem(filesystem) is not None
 
 
 class CachedOutput(LocalTempFile):  # type: ignore[misc]

@@ -1,16 +1,69 @@
-"""Pickles of uproot's sources. uproot pickles only the URL, so a new file system would read any version."""
+"""Keeps each of uproot's sources on one version of its file. uproot reads by path, and pickles only the URL."""
 
+import contextlib
 import copyreg
+import functools
+import io
+import os
 import pickle
 import sys
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
+from fsspec.implementations.cached import CachingFileSystem
+from xxhash import xxh3_128
 
-def register_source_reducer() -> None:
+from costage.access.fsspec_caches import find_costage_filesystem
+from costage.client.reservation_monitor import refuse_read
+from costage.model.errors import ConflictError
+
+_CHUNK_SIZE = 1 << 20
+
+
+def install_source_hooks() -> None:
     """uproot has imported this module before it creates a file system, and costage does not depend on it."""
     if source_type := getattr(sys.modules.get("uproot.source.fsspec"), "FSSpecSource", None):
-        copyreg.pickle(source_type, _reduce_source)
+        _patch_source_type(source_type)
+
+
+@functools.cache
+def _patch_source_type(source_type: Any) -> None:
+    copyreg.pickle(source_type, _reduce_source)
+    source_type.chunk, source_type.chunks = map(_add_version_check, (source_type.chunk, source_type.chunks))
+
+
+def _add_version_check(method: Callable[..., Any]) -> Callable[..., Any]:
+    """Reads through a cache bypass the version check of `CostageFileSystem`. The source's pickle keeps its version."""
+
+    @functools.wraps(method)
+    def read_chunks(source: Any, *arguments: Any, **options: Any) -> Any:
+        is_cached = isinstance(source._fs, CachingFileSystem) and not source.closed
+        if is_cached and (filesystem := find_costage_filesystem(source._fs)):
+            version, path = _read_cached_version(source), source._file_path
+            if vars(source).setdefault("_costage_version", version) != version:
+                error = ConflictError(f"{path} was replaced since uproot opened it: reopen it")
+                refuse_read(filesystem._client.session, path, error)
+        return method(source, *arguments, **options)
+
+    return read_chunks
+
+
+def _read_cached_version(source: Any) -> int:
+    """A cache stores no content id, so a hash identifies its copy. It is computed again only for another local file."""
+    with source._fs.open(source._file_path) as file:
+        if hasattr(file, "content_id"):
+            return int(file.content_id)
+        identity = None
+        with contextlib.suppress(io.UnsupportedOperation):  # `blockcache::` decompresses without a local file.
+            status = os.fstat(file.fileno())
+            identity = file.name, status.st_ino, status.st_size, status.st_ctime_ns
+        if identity and identity == vars(source).get("_costage_file_identity"):
+            return int(source._costage_file_hash)
+        hasher = xxh3_128()
+        while data := file.read(_CHUNK_SIZE):
+            hasher.update(data)
+        vars(source).update(_costage_file_hash=hasher.intdigest(), _costage_file_identity=identity)
+        return hasher.intdigest()
 
 
 def _reduce_source(source: Any) -> Any:
