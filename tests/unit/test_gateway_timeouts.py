@@ -1,7 +1,9 @@
 """The kernel's record of a connection tells an HTTP client's timeout from its cancellation."""
 
+import fcntl
 import os
 import socket
+import termios
 import time
 from collections import namedtuple
 
@@ -35,7 +37,11 @@ def test_stall_of_a_body_counts_only_until_the_client_closes(is_timeout):
         transport._socket, started_at = listener.accept()[0], time.monotonic()
         transport._socket.send(b"x")
         client.recv(1)
+        # A retransmission would restart the kernel's clock, so the stall begins once the byte is acknowledged.
+        wait_until(lambda: fcntl.ioctl(transport._socket, termios.TIOCOUTQ, bytes(4)) == bytes(4))
         time.sleep(0.5 * is_timeout)
+    # `open_time` includes the arrival of the FIN, so no scheduling delay can move the result out of its bounds.
+    assert transport._socket.recv(1) == b""
     open_time = time.monotonic() - started_at
     time.sleep(0.5)
     with transport._socket:
