@@ -10,7 +10,7 @@ import pytest
 
 from costage.model.identity import Identity
 from costage.testbed import LinkConditions, Server, Site, Tape, Topology, User
-from costage.testbed.interfaces import get_gateway_address
+from costage.testbed.interfaces import get_gateway_address, run_mount
 
 INTERFACE_TOPOLOGY = Topology(
     sites=(
@@ -57,3 +57,11 @@ def pause_processes(testbed, processes):
             testbed.faults.pause_process(process.name)
             stack.callback(testbed.faults.resume_process, process.name)
         yield
+
+
+@contextlib.contextmanager
+def run_mount_pair(testbed):
+    """Yield the process id of each of two mounts, by its directory."""
+    directories = [testbed.directory / name for name in ("first", "second")]
+    with run_mount(testbed, "east", directories[0]) as first, run_mount(testbed, "east", directories[1]) as second:
+        yield dict(zip(directories, (first.pid, second.pid), strict=True))

@@ -7,30 +7,25 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
-from costage.testbed import ArchiveFile
-from costage.testbed.interfaces import run_mount
+import costage
+from costage.testbed import ArchiveFile, wait_until
+from tests.cluster import test_mount_sharing
 from tests.cluster.test_mount_sharing import INCREMENT_SCRIPT, read_version, run_shell, save_output
-from tests.programs import INTERFACE_TOPOLOGY, require_programs
+from tests.programs import run_mount_pair
 
-pytestmark = require_programs("fusermount3")
-
-
-@pytest.fixture(scope="module")
-def topology():
-    return INTERFACE_TOPOLOGY
+pytestmark, topology = test_mount_sharing.pytestmark, test_mount_sharing.topology
 
 
 @pytest.fixture(scope="module")
 def mounts(testbed):
-    """The process id of each of two mounts, by its directory."""
     testbed.archive_files([ArchiveFile("/data/input", 1000)])
-    directories = [testbed.directory / name for name in ("first", "second")]
-    with run_mount(testbed, "east", directories[0]) as first, run_mount(testbed, "east", directories[1]) as second:
-        yield dict(zip(directories, (first.pid, second.pid), strict=True))
+    with run_mount_pair(testbed) as process_ids:
+        yield process_ids
 
 
 @pytest.fixture
@@ -222,4 +217,39 @@ def test_lock_file_of_a_failed_shell_can_be_locked_again(run_scenario):
         assert run_shell('(flock -n 9 || exit 2; exit 1) 9> "$0"', first / "lock").returncode == 1
         assert run_shell('flock "$0" flock -n -E 7 "$1" true', first / "lock", second / "lock").returncode == 7
         for directory in (first, second):
-            assert run_shell('(flock 9; exit 5) 9>> "$0"', directory / "appended").returncode == 5
+            assert run_shell('(flock 9; exit 5) 9>> "$0"', directory / "appended.lock").returncode == 5
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        '(flock 9; /bin/false >&9) 9>> "$0"',
+        '(flock 9; row=$(false) || exit 1; echo $row >&9) 9>> "$0"',
+        """flock "$0" sh -c '/bin/false >> "$0"' "$0" """,
+    ],
+    ids=["program", "shell", "command"],
+)
+def test_result_that_is_locked_by_its_failed_creator_stays_incomplete(run_scenario, script):
+    @run_scenario
+    def run_script(directory, first, _):
+        assert run_shell(script, first / "rows").returncode == 1
+        assert read_version(f"{directory}/rows") == (b"", False)
+
+
+def test_wait_for_a_directory_lock_is_no_wait_for_data(run_scenario, tmp_path):
+    lock_time = 10
+    script = 'cat {file}; cd "$COSTAGE_MOUNT$0"; exec 9< .; flock 9; touch "$1"; cat count; touch "$1.done"; cat {file}'
+
+    @run_scenario
+    def run_job(directory, first, _):
+        descriptor = os.open(first, os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        assert (first / "count").exists()
+        command = ["sh", "-ec", script, directory, str(tmp_path / "lookup")]
+        job = costage.Client().submit("/data/input", command, site="east", rate="1MB/s", directory=tmp_path)
+        wait_until((tmp_path / "lookup").exists, 90)
+        time.sleep(lock_time)
+        assert not (tmp_path / "lookup.done").exists()
+        os.close(descriptor)
+        status = job.wait(90)
+        assert status.state == "completed" and status.workers[0].wait_time < 0.8 * lock_time, status

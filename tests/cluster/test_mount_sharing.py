@@ -19,8 +19,8 @@ from costage.model.segments import ArchiveFile
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.testbed import wait_until
 from costage.testbed.archiving import register_entries
-from costage.testbed.interfaces import GatewayConnection, run_mount
-from tests.programs import INTERFACE_TOPOLOGY, pause_processes, require_programs
+from costage.testbed.interfaces import GatewayConnection
+from tests.programs import INTERFACE_TOPOLOGY, pause_processes, require_programs, run_mount_pair
 
 pytestmark = require_programs("fusermount3")
 
@@ -32,9 +32,8 @@ def topology():
 
 @pytest.fixture(scope="module")
 def mounts(testbed):
-    directories = [testbed.directory / name for name in ("first", "second")]
-    with run_mount(testbed, "east", directories[0]), run_mount(testbed, "east", directories[1]):
-        yield directories
+    with run_mount_pair(testbed) as process_ids:
+        yield list(process_ids)
 
 
 @pytest.fixture

@@ -7,7 +7,6 @@ import sys
 
 import pytest
 
-from costage.testbed.interfaces import run_mount
 from tests.known_bugs.support import (
     TIMEOUT,
     archive_dataset,
@@ -15,8 +14,9 @@ from tests.known_bugs.support import (
     mark_known_bug,
     read_output,
     run_script,
+    save_output,
 )
-from tests.programs import require_programs
+from tests.programs import require_programs, run_mount_pair
 
 pytestmark = require_programs("fusermount3")
 
@@ -24,9 +24,8 @@ pytestmark = require_programs("fusermount3")
 @pytest.fixture(scope="module", autouse=True)
 def mounts(testbed):
     archive_dataset(testbed)
-    directories = [testbed.directory / name for name in ("first", "second")]
-    with run_mount(testbed, "east", directories[0]), run_mount(testbed, "east", directories[1]):
-        yield directories
+    with run_mount_pair(testbed) as process_ids:
+        yield list(process_ids)
 
 
 def run_job_pair(testbed, directory, failing_script):
@@ -150,3 +149,13 @@ def test_wildcard_removes_the_files_of_a_failed_job(testbed, mounts, tmp_path):
     result = run_in_new_directory(testbed, mounts[0], job.id, "test -e 0/log.txt; echo found; rm -r *")
     assert result.stdout == "found\n", result.stderr
     check_promise(result.returncode == 0, result.stderr)
+
+
+@mark_known_bug("R10-2")
+def test_refused_contender_does_not_complete_the_result_of_a_failed_lock_holder(testbed, mounts, tmp_path):
+    path = f"/outputs/demo/{tmp_path.name}/rows"
+    save_output(testbed, f"{path}.sibling", b"")
+    script = f"(flock 9; flock -n {mounts[1]}{path} true || echo refused; exit 1) 9>> rows"
+    result = run_in_new_directory(testbed, mounts[0], tmp_path.name, script)
+    assert result.stdout == "refused\n", result.stderr
+    check_promise(not read_output(testbed, path)[1], "the empty output is complete")

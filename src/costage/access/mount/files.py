@@ -481,6 +481,8 @@ class OpenFiles:
         if not handle.has_locked:
             record_access(node.path, get_task_index(handle.worker_id), "lock")
         handle.has_locked = True
+        if node.spool:
+            node.spool.was_lock_granted = True
         follows_other_task = self._exclusive_task_indexes.get(node.path, node.task_index) != node.task_index
         is_replaced = latest_id not in (None, node.get_base_id())
         may_be_stale = is_replaced or follows_other_task or not self._nodes.is_current(node)

@@ -20,6 +20,7 @@ from costage.client.session import Session
 from costage.client.worker_share import current_worker
 from costage.client.write.updates import UpdateUploader
 from costage.model.errors import CostageError, VersionConflictError
+from costage.model.paths import LOCK_NAME
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
@@ -51,7 +52,7 @@ class OutputSpool:
         """The content has changed, and the last writer has not closed the file yet."""
         self.is_discarded = False
         """Some content is lost, so nothing more is saved."""
-        self.is_unlinked = self.was_locked = False
+        self.is_unlinked = self.was_locked = self.was_lock_granted = False
         self.is_lock_file = False
         """It was created without write access, as `flock` does."""
         self.is_created_by_append = False
@@ -288,14 +289,17 @@ class OutputSpool:
             if self._has_unsaved_changes:
                 self._save_version(is_complete=False, accepts_appends=accepts_appends)
 
+    def _is_created_only_for_locking(self) -> bool:
+        # Only the name distinguishes a lock file from a result whose writer has locked it and failed.
+        if self._was_written or (self.was_lock_granted and not LOCK_NAME.search(self._uploader.path)):
+            return False
+        return self.is_lock_file or (self.is_created_by_append and self.was_locked and not self.writers.is_redirection)
+
     def handle_close(self, thread_id: int, file_identity: tuple[int, int]) -> None:
         # A killed process must not wait for the lock, which a save holds for as long as the site is isolated.
         action = self.writers.classify_close(thread_id, file_identity, is_shared=self.writer_count > 1)
         # The failed creator of a lock file leaves no partial content, and the next process must be able to open it.
-        is_lock_file = self.is_lock_file or (
-            self.is_created_by_append and self.was_locked and not self.writers.is_redirection
-        )
-        if action is CloseAction.LEAVE_INCOMPLETE and is_lock_file and not self._was_written:
+        if action is CloseAction.LEAVE_INCOMPLETE and self._is_created_only_for_locking():
             action = CloseAction.COMPLETE
         match action:
             case CloseAction.DISCARD:
