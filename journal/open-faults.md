@@ -19,6 +19,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | clients 11 | A glob on the mount matches no alias of an unfinished job, and its first command only passes the matches on, as in `cat $(ls [12]/0/x)`, or they are first opened after 30 s. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
+| R10-2 | A writer creates and locks its result on the mount, another mount's `flock -n` on it is refused, and the writer fails before its first write. [The contender has completed the empty file](bug-r10-2-locked-empty-result.md). | `test_refused_contender_does_not_complete_the_result_of_a_failed_lock_holder` |
 | R8-7 | On the mount, a pattern such as `skims/*/a` matches an unfinished job's files outside its directory, and they are first opened after 30 s, or by no descendant of the expanding process. The result is partial. | `test_piped_glob_does_not_omit_a_failed_task` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
 | R8-6 | A task renames a copied trial result to match `--output`, and touches it or appends to it, and 64 other data files are newer. Every task saves the trial's data. | `test_old_trial_result_is_not_extended_under_another_name` |
@@ -43,7 +44,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | `test_search_without_any_later_state_ends_on_full_disks` |
 | K54 | Open, replaced outputs exceed a quarter of a site, their reader reaches no agent for 5 minutes, or both of their sites are lost in turn. Their reads fail. | `test_open_replaced_outputs_may_exceed_a_quarter_of_a_site` |
 | T11-6 | A successful program terminates a worker that has printed to its redirection on the mount, or a producer gets SIGPIPE, as in `{ seq 99999 \| head; } > out 2>&1`. The output stays incomplete, since [the worker's output may be partial](bug-t11-5-t11-6-killed-inheritors.md). | `test_redirection_is_complete_after_its_program_has_terminated_a_worker` |
-| R6-10 | A shell fails with `9> LOCK` open on the mount. A later `9>> LOCK` is refused, as an append to an incomplete output; `9> LOCK` and `flock LOCK` work. | `test_lock_file_of_a_failed_truncating_shell_can_be_opened_for_appending` |
+| R6-10 | A shell fails with `9> LOCK` open on the mount, or the creator of a `LOCK` without a lock file's name fails. A later `9>> LOCK` is refused, as an append to an incomplete output; `9> LOCK` and `flock LOCK` work. | `test_lock_file_of_a_failed_truncating_shell_can_be_opened_for_appending` |
 | clients 10 | `rm -r JOB/*` of an unfinished job on the mount gets only aliases, and is refused; `rm -r JOB` works. | `test_wildcard_removes_the_files_of_a_failed_job` |
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
@@ -67,9 +68,6 @@ Models found these by reading, or saw them once. None has been tried.
 
 - On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
 - A lost task repeats its appends to a local file: 54 rows instead of 36. An outage of the agent or of all brokers that outlasts the lease loses tasks with such a file open.
-- A pickled uproot tree that was opened through `simplecache::` may read a later version.
-- The gateway ignores WebDAV's `If` header.
-- A failing `ak.to_parquet_row_groups` saves a partial file as complete.
 - `admin backup` succeeds on a newly emptied state, and could replace a good file. A restore undoes a later `catalog remove`.
 - Write records are keyed by path, so equal node-local paths on two machines may collide.
 - One stalled repair may block the others of its link.
