@@ -90,6 +90,17 @@ def test_job_that_exceeds_the_disks_is_told_its_deliverable_rate_before_it_starv
     assert (notice.kind, notice.rate) == ("rate_reduced", pytest.approx(1.44e9 / 50 / 10))
 
 
+@pytest.mark.parametrize("stopped_count", [19, 20])
+def test_outage_during_the_first_reads_leaves_the_reserved_rate(disk_model, stopped_count):
+    job_id = submit_reader(disk_model, 4.5)
+    disk_model.advance_until(lambda: f"job {job_id}" in disk_model.state.measured_costs)
+    disk_model.sites["east"].stopped_servers = {f"server-east-{index}" for index in range(stopped_count)}
+    disk_model.advance_until(lambda: len(disk_model.core.context.servers.unavailable) == stopped_count)
+    disk_model.advance(2)
+    assert disk_model.state.job_plans[job_id].rate == 10e6
+    assert "disk_time" not in [notice.reason_code for notice in disk_model.get_job(job_id).notices]
+
+
 def test_estimate_counts_the_overhead_of_small_files():
     files = [File(f"/data/{index}", 1000, "T0", index) for index in range(3000)]
     model = ClusterModel(build_model_config(Topology(tape=Tape(mount_time=0.1, seek_time=0.01))), files)

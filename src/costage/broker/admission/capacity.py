@@ -95,6 +95,11 @@ class CapacityForecast:
     def count_working_disks(self, site: str) -> int:
         return self._count_disks(site)[0]
 
+    def has_disk_outage(self, site: str) -> bool:
+        """Return whether more disks are unreachable than the reserve for a host's failure covers."""
+        reachable_count, planned_count = self._count_disks(site)
+        return reachable_count < planned_count
+
     def forecast_disk_count(self, site: str) -> float:
         report, count = self._context.agent_reports.get(site), min(self._count_disks(site))
         # Writes take the time that reads leave, so only a bounded part of it is set aside for them.

@@ -169,7 +169,12 @@ class CostModel:
         if (key := _list_keys(job)[0]) not in self._costs or job.spec.files_per_task:
             return job.rate
         counts = self._compute_disk_counts(proposal, proposal.job_input.worker_count, job.rate)
-        fractions = (self._forecast.forecast_disk_count(site) / count for site, count in counts.items() if count)
+        # The lower rate is permanent, and workers detect starvation against it, so an outage must not set it.
+        fractions = (
+            self._forecast.forecast_disk_count(site) / count
+            for site, count in counts.items()
+            if count and not self._forecast.has_disk_outage(site)
+        )
         fraction = min([1, *fractions])
         own_fraction = fraction * self.get_cost(job).disk_factor / self._costs[key].disk_factor
         return job.rate * (fraction if self._has_starved(key) or 2 * own_fraction < 1 else 1)
