@@ -8,6 +8,7 @@ import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -27,7 +28,7 @@ def repeat_steps(scenario, site, files, steps):
         time.sleep(max(0, scenario.start - time.time()))
         if step == files.write_new_output:
             files.adopt_outputs()
-        while time.time() < scenario.end:
+        while scenario.is_under_load(time.time()):
             step(generator)
             time.sleep(generator.uniform(0, 2 * scenario.think_time))
 
@@ -86,10 +87,18 @@ PHASES = {
 }
 
 
+def follow_load_end(scenario, history_directory):
+    while scenario.has_pending_faults:
+        time.sleep(0.2)
+        saved = Scenario.load(history_directory)
+        scenario.delay, scenario.has_pending_faults = saved.delay, saved.has_pending_faults
+
+
 def run_client(phase, history_directory):
     faulthandler.register(signal.SIGTERM, chain=True)  # Shows where a client that had to be stopped was blocked.
     scenario, site = Scenario.load(history_directory), os.environ["COSTAGE_SITE"]
     recorder = Recorder(history_directory, "client", site)
+    threading.Thread(target=follow_load_end, args=(scenario, history_directory), daemon=True).start()
     names = ["python"] if phase == "reuse_names" else scenario.interfaces
     with recorder.record_operation("client", phase=phase), ExitStack() as stack:
         for child_phase in ["reuse_names", *["bulk_files"] * scenario.has_bulk_files] if phase == "load" else ():

@@ -220,6 +220,7 @@ def run_periods(scenario, schedule, recorder, injector):
     """Postpone the period after late faults, which would otherwise use up the time for repairs between site losses."""
     delay = 0.0
     for index, faults in itertools.groupby(schedule, lambda fault: fault.offset // PERIOD):
+        injector.postpone_load_end(delay)
         delayed_faults = [replace(fault, offset=fault.offset + delay) for fault in faults]
         for fault, end_offset in run_schedule(scenario, delayed_faults, recorder, injector):
             limit = DISK_LOSS_TIME if fault.fault in DISK_LOSS_KINDS else PERIOD - QUIET_TIME

@@ -34,6 +34,7 @@ def summarize_history(history):
     distinct_faults = {(fault.fault, fault.offset or fault.start) for fault in history.faults}
     return {
         "seed, duration": f"{history.scenario.seed}, {history.scenario.duration:g} s",
+        "further load for late faults": f"{history.scenario.delay:.0f} s",
         "faults": format_counts(kind for kind, _ in distinct_faults),
         "disks erased after a drain": len(history.list_events("drained")),
         "reads": format_counts(read.interface for read in reads),

@@ -57,6 +57,10 @@ class Scenario:
     """Whether all sites run on one machine."""
     file_size: int = DEFAULT_FILE_SIZE
     """Of the largest file. Above `MIN_BULK_FILE_SIZE`, the load also recalls and saves such files throughout."""
+    delay: float = 0.0
+    """The seconds by which late faults have postponed the end of the load."""
+    has_pending_faults: bool = False
+    """The load continues beyond `end` while this is set."""
 
     @property
     def has_bulk_files(self):
@@ -64,10 +68,21 @@ class Scenario:
 
     @property
     def end(self):
-        return self.start + self.duration
+        return self.start + self.duration + self.delay
+
+    @property
+    def archive_duration(self):
+        """The seconds for which the archive has new datasets, including spare ones for a postponed end."""
+        return 1.25 * self.duration
+
+    def is_under_load(self, time):
+        return self.has_pending_faults or time < self.end
 
     def save(self, directory):
-        Path(directory, "scenario.json").write_text(json.dumps(asdict(self), indent=1))
+        """Clients read the file concurrently."""
+        temporary_path = Path(directory, "scenario.tmp")
+        temporary_path.write_text(json.dumps(asdict(self), indent=1))
+        temporary_path.replace(Path(directory, "scenario.json"))
 
     @classmethod
     def load(cls, directory):
@@ -86,14 +101,17 @@ class Scenario:
     def list_host_processes(self, *hosts):
         return [name for name in self.processes if self.get_host(name) in hosts]
 
+    def _get_archive_offset(self, time):
+        return min(max(time - self.start, 0), self.archive_duration)
+
     def get_cold_dataset(self, time):
-        return f"/data/cold{int(min(max(time - self.start, 0), self.duration) / COLD_DATASET_INTERVAL)}"
+        return f"/data/cold{int(self._get_archive_offset(time) / COLD_DATASET_INTERVAL)}"
 
     def get_small_dataset(self, time):
-        return f"{SMALL_DATASET_PREFIX}{int(min(max(time - self.start, 0), self.duration) / SMALL_DATASET_INTERVAL)}"
+        return f"{SMALL_DATASET_PREFIX}{int(self._get_archive_offset(time) / SMALL_DATASET_INTERVAL)}"
 
     def get_bulk_index(self, time):
-        return int(min(max(time - self.start, 0), self.duration) / BULK_INTERVAL)
+        return int(self._get_archive_offset(time) / BULK_INTERVAL)
 
     def get_bulk_dataset(self, time):
         return f"{BULK_DATASET_PREFIX}{self.get_bulk_index(time)}"
@@ -117,11 +135,13 @@ class Scenario:
         return [f"{dataset}/file{index}-{size}" for index, size in enumerate(sizes)]
 
     def list_datasets(self):
-        cold_datasets = [f"/data/cold{index}" for index in range(int(self.duration / COLD_DATASET_INTERVAL) + 1)]
-        small_count = int(self.duration / SMALL_DATASET_INTERVAL) + 1
+        cold_datasets = [
+            f"/data/cold{index}" for index in range(int(self.archive_duration / COLD_DATASET_INTERVAL) + 1)
+        ]
+        small_count = int(self.archive_duration / SMALL_DATASET_INTERVAL) + 1
         small_datasets = [f"{SMALL_DATASET_PREFIX}{index}" for index in range(small_count)]
         datasets = [EDGE_DATASET, CORRUPT_DATASET, *HOT_DATASETS, *cold_datasets, LARGE_DATASET, *small_datasets]
-        bulk_count = (int(self.duration / BULK_INTERVAL) + 1) * self.has_bulk_files
+        bulk_count = (int(self.archive_duration / BULK_INTERVAL) + 1) * self.has_bulk_files
         return datasets + [f"{BULK_DATASET_PREFIX}{index}" for index in range(bulk_count)]
 
     def choose_dataset(self, generator, now):

@@ -609,3 +609,43 @@ def test_restore_fails_only_a_job_that_was_unfinished_in_its_backup(history, sub
     history.add_status(completed_at, "completed")
     history.add_status(30, "failed", reason_code="restored")
     assert ("final_state_changed" in history.find_rules()) == is_violation
+
+
+@pytest.mark.parametrize(("kind", "is_violation"), [("pause", False), ("restore", True)])
+def test_restore_ends_no_lease(history, kind, is_violation):
+    history.add_write("old-1000", 1)
+    history.add_write("new-1000", 4)
+    history.add_fault(kind, 3, 20)
+    history.add_event("read", 3, 20, path=OUTPUT, error="VersionConflictError")
+    assert ("failed_read" in history.find_rules()) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("kind", "end", "is_violation"), [("pause", 15, False), ("restore", 21, False), ("restore", 15, True)]
+)
+def test_status_lags_only_during_a_restore(history, kind, end, is_violation):
+    history.add_submission(1)
+    history.add_fault(kind, 9, end)
+    history.add_status(20, "admitted", start_deadline=10)
+    assert ("missed_deadline" in history.find_rules()) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("kind", "reason_code", "is_violation"),
+    [("pause", "code", False), ("restore", "restored", False), ("restore", "code", True)],
+)
+def test_restore_fails_a_digest_job_only_as_restored(history, kind, reason_code, is_violation):
+    history.add_submission(1, module="digest_worker")
+    history.add_fault("backup", 3, 4)
+    history.add_fault(kind, 9, 15)
+    history.add_status(20, "failed", started_at=2, reason_code=reason_code)
+    assert ("unexplained_failure" in history.find_rules()) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("kind", "end", "is_violation"), [("pause", 15, False), ("restore", 21, False), ("restore", 15, True)]
+)
+def test_requests_are_unavailable_only_during_a_restore(history, kind, end, is_violation):
+    history.add_fault(kind, 9, end)
+    history.add_event("remove", 20, 50, path=OUTPUT, error="UnavailableError", message="no broker answers")
+    assert ("unexpected_remove_error" in history.find_rules()) == is_violation

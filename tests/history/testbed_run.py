@@ -144,6 +144,10 @@ class TestbedRun:
             self._start_client(fault.arguments[0], "load")
         self._restart_exited_processes()
 
+    def postpone_load_end(self, delay):
+        self._scenario.delay = max(self._scenario.delay, delay)
+        self._scenario.save(self._directory)
+
     def _restart_exited_processes(self):
         for process in self._testbed.list_processes():
             if process.state == "exited":
@@ -230,7 +234,7 @@ class TestbedRun:
         for site in scenario.slots:
             name = get_added_server(scenario, site)
             servers[name] = {"site": site, "data_directory": self._testbed.directory / "data" / name}
-        scenario.start = time.time() + 2
+        scenario.start, scenario.has_pending_faults = time.time() + 2, True
         scenario.save(self._directory)
         if "restore" in final_fault_names:
             arguments = scenario, self._directory, self._run_admin
@@ -239,6 +243,8 @@ class TestbedRun:
             for site in scenario.slots:
                 self._start_client(site, "load")
             run_periods(scenario, schedule, self._recorder, self)
+            scenario.has_pending_faults = False
+            self.postpone_load_end(time.time() - scenario.start - scenario.duration)
             time.sleep(max(0, scenario.end - time.time()))
             has_recovered = self._wait_for_clients()
             if has_recovered and should_audit:

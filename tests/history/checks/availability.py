@@ -5,7 +5,7 @@ import math
 
 from tests.history.checks.disks import list_complete_sites
 from tests.history.checks.durability import list_changes
-from tests.history.checks.history import CLOCK_TOLERANCE, LAUNCH_TIME, Violation
+from tests.history.checks.history import CLOCK_TOLERANCE, Violation
 from tests.history.content import is_fully_labelled
 from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
@@ -35,11 +35,8 @@ def _follows_cancellation(history, read):
 
 def _follows_restore(history, read):
     """A restore fails the unfinished jobs, which ends their tokens."""
-    worker = history.workers.get(read.process)
     is_refused = read.error == "AuthenticationError" or (read.interface, read.error) == ("mount", "PermissionError")
-    if not (worker and is_refused and history.list_faults(worker.start - LAUNCH_TIME, read.end, ("restore",))):
-        return False
-    return any(map(history.is_restored_status, history.job_statuses.get(worker.job, ())))
+    return is_refused and history.is_ended_by_restore(read)
 
 
 def check_read_errors(history):
@@ -58,7 +55,7 @@ def check_read_errors(history):
                 change.start < read.end and (change.error or change.end > read.start - CLOCK_TOLERANCE)
                 for change in changes[read.path]
             )
-            has_lost_lease = read.end - read.start > MIN_LEASE_TIME and history.list_faults(read.start, read.end)
+            has_lost_lease = read.end - read.start > MIN_LEASE_TIME and history.list_failures(read.start, read.end)
             if error == "FileNotFoundError" or (
                 error in (None, "ConflictError", "VersionConflictError") and is_replaced and has_lost_lease
             ):

@@ -65,6 +65,14 @@ class History:
             and (target is None or target in fault.targets)
         ]
 
+    def list_failures(self, start, end):
+        """Return the overlapping faults other than restores, which explain only their documented effects."""
+        return [fault for fault in self.list_faults(start, end) if fault.fault != "restore"]
+
+    def may_lack_broker(self, start, end):
+        """A restore suspends the brokers, but returns only once one is active again."""
+        return bool(self.list_failures(start - RECOVERY_TIME, end) or self.list_faults(start, end, ("restore",)))
+
     def get_agent(self, site):
         """Clients and workers run on the host of their site's agent."""
         return self.scenario.list_processes("agent", site)[0]
@@ -135,6 +143,13 @@ class History:
             ):
                 return True
         return False
+
+    def is_ended_by_restore(self, event):
+        """Return whether `event` is of a worker whose job a restore has failed."""
+        worker = self.workers.get(event.process)
+        if not (worker and self.list_faults(worker.start - LAUNCH_TIME, event.end, ("restore",))):
+            return False
+        return any(map(self.is_restored_status, self.job_statuses.get(worker.job, ())))
 
     def find_final_status(self, job_id):
         return next((status for status in self.job_statuses.get(job_id, ()) if status.state in FINAL_STATES), None)

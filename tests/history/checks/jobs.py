@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 
-from tests.history.checks.history import CLOCK_TOLERANCE, FINAL_STATES, RECOVERY_TIME, Violation, group_by
+from tests.history.checks.history import CLOCK_TOLERANCE, FINAL_STATES, Violation, group_by
 from tests.history.content import compute_expected_digest
 from tests.history.scenario import CORRUPT_DATASET
 
@@ -80,7 +80,7 @@ def check_start_deadlines(history):
             deadline = deadlines[booking]
             is_overdue = status.state == "admitted" and status.start > deadline
             if (status.started_at or 0) > deadline or (
-                is_overdue and not history.list_faults(status.start - RECOVERY_TIME, status.end)
+                is_overdue and not history.may_lack_broker(status.start, status.end)
             ):
                 yield Violation("missed_deadline", "the job passed its start deadline without a revocation", status)
                 break
@@ -97,9 +97,9 @@ def _is_failure_explained(history, submission, status, workers):
     # Saving an output needs two sites and a broker.
     if any(event.kind == "write" and event.error for event in events):
         return True
-    if any(event.kind == "job_output" and history.list_faults(event.start, status.end) for event in events):
+    if any(event.kind == "job_output" and history.list_failures(event.start, status.end) for event in events):
         return True
-    if submission.module == "digest_worker" and history.list_faults(status.started_at or status.end, status.end):
+    if submission.module == "digest_worker" and history.list_failures(status.started_at or status.end, status.end):
         return True
     agent = history.get_agent(status.site) if status.site in history.scenario.slots else None
     return bool(history.list_faults(submission.start, status.end, COMPUTE_LOSS_KINDS, agent))

@@ -30,7 +30,7 @@ def _is_error_expected(history, event):
         return True
     is_outage = event.error in OUTAGE_ERRORS or (event.kind, event.error) == ("reserve", "ReservationRevokedError")
     is_outage = is_outage and event.kind not in ("client", "snapshot")
-    return is_outage and history.list_faults(event.start - RECOVERY_TIME, event.end)
+    return is_outage and (history.may_lack_broker(event.start, event.end) or history.is_ended_by_restore(event))
 
 
 def check_errors(history):
