@@ -136,7 +136,7 @@ def test_exclusion_moves_no_file_to_another_task(testbed, tmp_path, files_per_ta
     assert testbed.run_function("east", run_job) == paths[:4]
 
 
-@pytest.mark.parametrize("output", [(), "*"])
+@pytest.mark.parametrize("output", [(), "list"])
 def test_exclusion_reruns_the_tasks_whose_local_files_a_failed_task_has_removed(testbed, tmp_path, output):
     paths = archive_files(testbed, f"/data/destructive{len(output)}", 3)
     script = f"{LIST_SCRIPT}-{{index}}; mv list-{{index}} {tmp_path}/result-{{index}}; touch list; "
@@ -161,7 +161,7 @@ def test_exclusion_does_not_hide_what_a_cancelled_task_has_removed(
     script += "cmp -s first $COSTAGE_FILE_LIST && rank=0; echo >> runs-$rank; echo $rank > result-$rank; "
     script += f"test $rank = 0 || (rm result-{removed_index}; touch removed; sleep {TIMEOUT})"
     job_id = testbed.run_function(
-        "east", lambda: submit_script(paths, script, tmp_path, workers=1, files_per_task=1, output="*").id
+        "east", lambda: submit_script(paths, script, tmp_path, workers=1, files_per_task=1, output="list").id
     )
     wait_until((tmp_path / "removed").exists, TIMEOUT)
     wait_until(lambda: '"completed_task_count": 1' in run_costage("status", job_id, "--json"), TIMEOUT)

@@ -147,6 +147,8 @@ def test_workers_that_overwrite_each_other_fail_the_job(run_script, write):
         ("cat $COSTAGE_FILE_LIST > .result", []),
         ("tee tables/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
         ("exec > sum.txt; cd -P tables; tee rows.csv < $COSTAGE_FILE_LIST", ["--output=sum.txt"]),
+        ("tee $COSTAGE_SUBMIT_DIRECTORY/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
+        ("mkdir -p ../results; cat $COSTAGE_FILE_LIST > ../results/sum.txt; md5sum ../results/sum.txt", []),
         ("tee $COSTAGE_SUBMIT_DIRECTORY/rows.txt < $COSTAGE_FILE_LIST > sum.txt", ["--output=*.txt"]),
     ],
 )
@@ -164,9 +166,10 @@ def test_runs_of_a_single_task_that_overwrite_a_local_file_fail_the_job(run_scri
 
 
 @pytest.mark.parametrize(
-    ("text", "program", "expected_status"), [("{index}", "ls", 0), ("1", "cat", 0), ("{index}", "cat", 1)]
+    ("text", "program", "expected_status"),
+    [("$PPID", "ls", 0), ("1", "cat", 0), ("{index}", "ls", 1), ("{index}", "cat", 1)],
 )
-def test_undeclared_file_may_be_overwritten_unless_it_is_read_back(run_script, text, program, expected_status):
+def test_undeclared_file_may_be_overwritten_only_if_no_data_is_lost(run_script, text, program, expected_status):
     script = "exec > sum; cd $COSTAGE_SUBMIT_DIRECTORY; until [ {index} = 0 -o -e 0 ]; do sleep 0.05; done; "
     script += f"echo {text} > marker; touch {{index}}; until [ -e 1 ]; do sleep 0.05; done; {program} marker"
     result = run_script(script, "--output=sum", worker_count=2)

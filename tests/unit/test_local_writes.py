@@ -34,7 +34,7 @@ BARRIER = "touch ready$I; until test -e ready0 -a -e ready1; do sleep 0.01; done
 class TracedJob:
     def __init__(self, root):
         self.directory, self.job_root, self.submitted_at = root / "submit", root / "jobs", time.time() - 1
-        self.workers, self.original_digests = [], None
+        self.workers, self.original_digests = [], {}
         for path in (self.directory, self.job_root, root / "linked", root / "unrelated"):
             path.mkdir()
         (self.directory / "link").symlink_to(root / "linked")
@@ -107,6 +107,7 @@ def job(tmp_path):
         "echo $I >> result; test $I = 0 || truncate -s 0 result",
         "echo $I > \"$(printf 'a\\377')\"",
         "echo $I > .result",
+        "echo $$ > result; echo $I >> result",
         "mkdir -p .results; echo $I > .results/sum",
         "echo $I > result.lock",
         "echo $I > ../unrelated/result",
@@ -127,6 +128,7 @@ def test_task_that_destroys_another_tasks_file_fails(job, script):
         "name=$(echo $I | tr 01 ab); for step in 1 2 3; do echo $step > $name; sed -i s/^/x/ $name; done",
         "for step in 1 2 3; do touch log; echo $I >> log; done",
         "echo constant > configuration",
+        "echo $$ > shell-id; echo $PPID > parent-id",
         "echo constant > new$I; mv new$I configuration",
         "(flock 9; echo $I >> log) 9> mutex",
         "until (set -C; echo $I > mutex); do sleep 0.01; done; rm mutex",
@@ -308,7 +310,12 @@ def test_read_write_open_does_not_hide_an_edit(job, script, is_changed_by_job):
 
 
 @pytest.mark.parametrize(
-    ("path", "expected_code"), [("../unrelated/a", ""), ("link/a", OVERWRITTEN), ("a", OVERWRITTEN)]
+    ("path", "expected_code"),
+    [
+        ("../unrelated/a.tmp", ""),
+        (".scratch", ""),
+        *((path, OVERWRITTEN) for path in ("../unrelated/a", "link/a", "link/a.tmp", "a", "a.tmp")),
+    ],
 )
 def test_next_task_may_reuse_a_scratch_file_that_is_not_visible(job, path, expected_code):
     assert job.run_attempt(f"echo $I > {path}; cat {path}") == ["", expected_code]

@@ -11,7 +11,13 @@ import stat
 import time
 from collections.abc import Iterator
 
-from costage.model.processes import list_descendants, list_process_directory, read_process_file, read_process_link
+from costage.model.processes import (
+    list_descendants,
+    list_process_directory,
+    read_named_fields,
+    read_process_file,
+    read_process_link,
+)
 from costage.model.tasks import decode_task_set, encode_task_set, subtract_task_set, unite_task_sets
 from costage.worker.errors import OverwriteError
 from costage.worker.file_operations import FileOperation, WriteMode, is_below
@@ -22,6 +28,7 @@ from costage.worker.write_records import ExpectedContent, FileRecord, WriteRecor
 CLOSE_TIMEOUT = 3.0
 """How long a write waits for another task to close the file, whose content is final only then."""
 _POLL_INTERVAL = 0.01
+_MAX_PID_FILE_SIZE = 16
 _SQLITE_HEADER = b"SQLite format 3\0"
 LOCK_NAME = re.compile(r"((?<![bc])lock|lockfile|lck|mutex|\.pid)$", re.IGNORECASE)
 
@@ -52,6 +59,11 @@ def _read_size(path: str) -> int:
     """Over NFS, only an open revalidates the cached size."""
     with open(path, "rb") as file:
         return os.fstat(file.fileno()).st_size
+
+
+def _is_pid_file(path: str, record: FileRecord) -> bool:
+    with open(path, "rb") as file:
+        return file.read(_MAX_PID_FILE_SIZE).removesuffix(b"\n") in record.process_ids
 
 
 def _has_content(path: str, expected: ExpectedContent) -> bool:
@@ -96,22 +108,12 @@ class TaskWrites:
         paths = iterate_locked_paths() if self._process_id != os.getpid() else ()
         return any(LOCK_NAME.search(path) or self._records.was_locked(path) for path in paths)
 
-    def check_read(self, path: str) -> None:
-        """Raise if another task has replaced what this one wrote to `path`."""
-        with self._records.lock_record(path) as record, contextlib.suppress(FileNotFoundError):
-            if (digest := record.replaced_digests.get(self._index)) and hash_prefix(path, _read_size(path)) != digest:
-                raise OverwriteError(
-                    f"another task overwrote {self.format_name(path)!r} before this one read it back: "
-                    "put {index} in the file's name, and submit the job again"
-                )
-
     def _find_concurrent_writers(self, record: FileRecord, path: str, mode: WriteMode) -> set[int]:
         keeps_content = mode in (WriteMode.APPEND, WriteMode.UPDATE)
         tasks = {index for index, appends in record.open_tasks.items() if not (appends and keeps_content)}
         tasks.discard(self._index)
         is_exempt = tasks and (
-            self.classify_file(path) in (FileKind.CACHE, FileKind.UNDECLARED)
-            or (keeps_content and _is_sqlite_database(path))
+            self.classify_file(path) is FileKind.CACHE or (keeps_content and _is_sqlite_database(path))
         )
         return set() if is_exempt else tasks
 
@@ -144,8 +146,6 @@ class TaskWrites:
             size = status.st_size if status and stat.S_ISREG(status.st_mode) else 0
             if status and size and mode is not WriteMode.APPEND and not record.writers:
                 self._require_known_writer(operation, status)
-            if mode in (WriteMode.REPLACE, WriteMode.REMOVE):
-                record.replaced_digests.pop(self._index, None)
             other_writers = subtract_task_set(record.writers, self._own_task)
             if other_writers and record.replacing_task != self._index:
                 record.replacing_task = None
@@ -159,13 +159,16 @@ class TaskWrites:
                 record.writers = subtract_task_set(record.writers, self._own_task)
             elif flags & os.O_ACCMODE:
                 record.open_tasks[self._index] = bool(flags & os.O_APPEND) and record.open_tasks.get(self._index, True)
+            if mode is WriteMode.REPLACE or not status:
+                fields = read_named_fields(self._process_id, "status")
+                record.process_ids = [fields[name] for name in (b"Tgid", b"PPid") if name in fields]
             yield True
             if record.writers != previous_writers or source_path or not status:
                 self._records.label_file(path, record.writers)
 
     def _protect_content(self, record: FileRecord, operation: FileOperation, writers: bytes, is_open: bool) -> None:
         path, is_update = operation.path, operation.mode is WriteMode.UPDATE
-        if (kind := self.classify_file(path)) is FileKind.CACHE:
+        if (kind := self.classify_file(path)) is FileKind.CACHE or _is_pid_file(path, record):
             writers = b""
         elif kind is not FileKind.RESULT or (
             self._records.was_read(os.lstat(path)) and not self._tree.is_visible(path)
@@ -176,11 +179,6 @@ class TaskWrites:
             return
         # Two descriptors without O_APPEND write over each other, so any growth may then have destroyed data.
         digest, may_grow = hash_prefix(path, size), is_update and not is_open
-        if kind is FileKind.UNDECLARED:
-            if not is_update:
-                digests = {index: record.replaced_digests.get(index, digest) for index in decode_task_set(writers)}
-                record.writers, record.replaced_digests = writers, digests
-            return
         content = ExpectedContent(self._records.attempt, os.fsencode(path), writers, size, digest, is_update, may_grow)
         self._records.add_expected_content(self._index, content)
         record.replacing_task = self._index

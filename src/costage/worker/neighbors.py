@@ -35,9 +35,6 @@ class Neighbors:
                 self._links |= {mirror / name: ancestor / name for name in names}
             self._links[mirror / original.parts[-depth]] = Path(_COPY_NAME)
 
-    def list_targets(self) -> list[str]:
-        return [str(target) for target in self._links.values() if target.is_absolute()]
-
     def create_links(self, root: Path) -> None:
         for name, target in self._links.items():
             with contextlib.suppress(FileExistsError):

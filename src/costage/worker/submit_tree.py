@@ -6,19 +6,20 @@ import itertools
 import os
 import re
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 
 from costage.client.counters import COUNTER_DIRECTORY_VARIABLE
 from costage.model.processes import read_process_file
 from costage.worker.file_operations import is_below, resolve_path
 from costage.worker.mount import MOUNT_PREFIX
-from costage.worker.outputs import is_output_name
 
 _MAX_SEARCHED_ENTRY_COUNT = 100_000
 _SQLITE_SUFFIX = re.compile(r"-(journal|wal|shm)$")
 _INTERNAL_PATH = re.compile(rf"/({MOUNT_PREFIX}|(__pycache__|\.git|\.hg|\.svn)/|(fontlist-[^/]*\.json|lock\.mdb)$)")
 """Python, version control, matplotlib and LMDB rewrite these files even for a program that only reads."""
 _CACHE_NAME = re.compile(r"(?<![a-z])c?caches?(dir)?(?![a-z])", re.IGNORECASE)
+_SCRATCH_NAME = re.compile(r"tmp|scratch|(?<![a-z])temp(?![a-z])", re.IGNORECASE)
+"""A read alone shows no scratch file: a task may read its result, as for a checksum."""
 _STATE_VARIABLE = re.compile(rf"XDG_(\w+_HOME|RUNTIME_DIR)|MPLCONFIGDIR|{COUNTER_DIRECTORY_VARIABLE}")
 
 
@@ -26,8 +27,6 @@ class FileKind(enum.Enum):
     RESULT = enum.auto()
     TEMPORARY = enum.auto()
     """Its data counts only while its writer's command runs."""
-    UNDECLARED = enum.auto()
-    """No result of a job with `--output`. Its data counts only if its writer reads it back."""
     CACHE = enum.auto()
 
 
@@ -48,12 +47,9 @@ def _list_temporary_directories(variables: dict[str, str]) -> list[str]:
 
 
 class SubmitTree:
-    def __init__(self, directory: str, job_root: str, output_globs: Sequence[str] = ()) -> None:
+    def __init__(self, directory: str, job_root: str) -> None:
         """`job_root` holds the supervisors' files, and may be below `directory`."""
         self.root = os.path.realpath(directory)
-        self.linked_paths: list[str] = []
-        """With `--output`, the real paths to which the links of a task's directory lead."""
-        self._output_globs = output_globs
         excluded = ["/proc", "/sys", os.path.realpath(job_root)]
         self._excluded_directories = [path for path in excluded if not is_below(self.root, path)]
         self._link_results: dict[str, bool] = {}
@@ -67,7 +63,8 @@ class SubmitTree:
 
     def may_be_scratch_file(self, path: str, process_id: int) -> bool:
         """Return whether a task's read of its own file may permit a later task's overwrite. This does not search."""
-        if self._output_globs or _is_visible_below(path, self.root) or is_below(path, "/dev/shm"):
+        is_named_scratch = _SCRATCH_NAME.search(os.path.basename(path))
+        if not is_named_scratch or _is_visible_below(path, self.root) or is_below(path, "/dev/shm"):
             return False
         return not self._is_located_in(path, _list_temporary_directories(_read_path_variables(process_id)))
 
@@ -83,17 +80,7 @@ class SubmitTree:
         is_program_state = any(path.startswith(os.path.join(home, ".")) for home in homes)
         if (is_program_state or _CACHE_NAME.search(os.path.relpath(parent, self.root))) and not self.is_visible(path):
             return FileKind.CACHE
-        if self._is_in_directory(path, temporary_directories):
-            return FileKind.TEMPORARY
-        return FileKind.UNDECLARED if self._output_globs and not self._may_be_output(path) else FileKind.RESULT
-
-    def _may_be_output(self, path: str) -> bool:
-        names = os.path.basename(path), os.path.relpath(path, self.root)
-        return (
-            any(is_output_name(name, self._output_globs) for name in names)
-            or any(is_below(path, linked_path) for linked_path in self.linked_paths)
-            or (not is_below(path, self.root) and self.is_visible(path))
-        )
+        return FileKind.TEMPORARY if self._is_in_directory(path, temporary_directories) else FileKind.RESULT
 
     def _is_in_directory(self, path: str, directories: list[str]) -> bool:
         """A link's target may be a result anywhere."""

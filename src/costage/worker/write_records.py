@@ -26,8 +26,8 @@ class FileRecord(msgspec.Struct):
     """For each task that may have the file open for writing, whether all of its descriptors have O_APPEND."""
     replacing_task: int | None = None
     """The last writer, if it has an `ExpectedContent` for the other writers' data."""
-    replaced_digests: dict[int, bytes] = {}
-    """For an undeclared file, the SHA-256 of each running task's data that another task has replaced."""
+    process_ids: list[bytes] = []
+    """In decimal, those of the process that last created or replaced the file, and of its parent."""
 
 
 class ExpectedContent(msgspec.Struct, frozen=True):
@@ -127,7 +127,8 @@ class WriteRecords:
                 line = file.readline()
                 record = msgspec.json.decode(line, type=FileRecord) if line else FileRecord(self.attempt)
                 if record.attempt != self.attempt:
-                    record = FileRecord(self.attempt, self.remove_reruns(record.writers, record.attempt))
+                    writers = self.remove_reruns(record.writers, record.attempt)
+                    record = FileRecord(self.attempt, writers, process_ids=record.process_ids)
                 yield record
                 if not record.writers:
                     os.unlink(record_path)

@@ -68,16 +68,11 @@ class WriteTracer:
         self,
         records: WriteRecords,
         tree: SubmitTree,
-        original_digests: dict[bytes, bytes] | None,
-        linked_paths: list[bytes],
+        original_digests: dict[bytes, bytes],
         lease: AttemptLease,
     ) -> None:
-        """Call this in the thread that starts the commands. Unless `original_digests` is None, reads are traced too."""
-        self.originals = OriginalOpens(records, original_digests or {})
-        self._written_paths: set[str] = set()
-        self._read_names: set[bytes] = set()
-        """The last components of the paths whose reads are checked."""
-        tree.linked_paths = list(map(os.fsdecode, linked_paths))
+        """Call this in the thread that starts the commands. With `original_digests`, reads are traced too."""
+        self.originals = OriginalOpens(records, original_digests)
         self._records = records
         self._tree = tree
         self._lease = lease
@@ -99,10 +94,8 @@ class WriteTracer:
         for function in (self._receive_calls, self._watch_descriptors):
             threading.Thread(target=self._run_thread, args=[function], daemon=True).start()
         try:
-            traces_reads = original_digests is not None
-            self._listener = SystemCallListener(
-                traces_reads, traces_mappings=bool(original_digests) or records.has_several_runs
-            )
+            traces_reads = bool(original_digests)
+            self._listener = SystemCallListener(traces_reads, traces_mappings=traces_reads or records.has_several_runs)
             self._is_listening.set()
         except OSError as error:
             self._filter_error = str(error)
@@ -120,7 +113,6 @@ class WriteTracer:
                 self._run_results.close()
             self._run_results = RunResults()
         self._task_index, self._error, self._inspection_error = task_index, None, ""
-        self._written_paths, self._read_names = set(), self.originals.names.copy()
         self._has_exited.clear()
         started_at = time.time() - _TIMESTAMP_RESOLUTION
         try:
@@ -145,10 +137,7 @@ class WriteTracer:
 
     def _is_shared(self, path: str) -> bool:
         """Return whether an attempt at another site may use the same file."""
-        return self._tree.may_contain(path) and self._tree.classify_file(path, os.getpid()) in (
-            FileKind.RESULT,
-            FileKind.UNDECLARED,
-        )
+        return self._tree.may_contain(path) and self._tree.classify_file(path, os.getpid()) is FileKind.RESULT
 
     def holds_shared_file(self) -> bool:
         """Return whether the command has locked such a file, or may write one without a traced call."""
@@ -171,7 +160,7 @@ class WriteTracer:
         executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
         while True:
             call = self._listener.receive_call()
-            if call.thread_id == os.getpid() or reads_other_file(call, self._read_names):
+            if call.thread_id == os.getpid() or reads_other_file(call, self.originals.names):
                 self._listener.resume_call(call)
                 continue
             if event := self._execution_events.get(call.thread_id):
@@ -220,8 +209,6 @@ class WriteTracer:
         runs = self._run_results if is_watched else None
         if runs and operation.mode is WriteMode.MAP:
             runs.record_mapping(operation.path)
-        if operation.mode is WriteMode.READ and operation.path in self._written_paths:
-            writes.check_read(operation.path)
         if operation.mode in (WriteMode.READ, WriteMode.MAP):
             return self.originals.record_operation(operation)
         if operation.mode is WriteMode.LOCK:
@@ -249,9 +236,6 @@ class WriteTracer:
         is_truncated = operation.mode is WriteMode.REPLACE and version and version[0]
         changes_version = not version or is_truncated or operation.source_path or operation.mode is WriteMode.REMOVE
         self.originals.record_operation(operation)
-        if operation.mode is WriteMode.REPLACE or not version:
-            self._written_paths.add(operation.path)
-            self._read_names.add(os.fsencode(os.path.basename(operation.path)))
         has_continued = self._execution_events[call.thread_id] = threading.Event()
         self._listener.resume_call(call)
         deadline = time.monotonic() + _EXECUTION_TIMEOUT
