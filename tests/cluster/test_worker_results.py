@@ -176,6 +176,35 @@ def test_undeclared_file_may_be_overwritten_only_if_no_data_is_lost(run_script, 
     assert result.returncode == expected_status == ("overwrote 'marker'" in result.stderr), result.stderr
 
 
+def test_lost_task_does_not_repeat_its_append_to_a_local_file(run_script, run_costage, tmp_path):
+    script = "echo {index} >> rows; if mkdir lost; then echo $PPID > parent; sleep 600; fi"
+    job_id = run_script(script, "--files-per-task=2", verb="submit").stdout.strip()
+    reaper_id = wait_until(lambda: (tmp_path / "parent").exists() and (tmp_path / "parent").read_text())
+    psutil.Process(int(reaper_id)).parent().kill()
+    result, rows = run_costage("wait", job_id), (tmp_path / "rows").read_text().split()
+    assert sorted(rows) == ["0", "1"]
+    assert result.returncode == 1 and "would repeat its appends to 'rows'" in result.stderr
+    (tmp_path / "rows").write_text(f"{rows[1]}\n")
+    assert run_costage("retry", job_id).returncode == run_costage("wait", job_id).returncode == 0
+    assert sorted((tmp_path / "rows").read_text().split()) == ["0", "1"]
+
+
+@pytest.mark.parametrize(
+    ("script", "expected_sum"),
+    [
+        ("touch -m trial.txt", 2),
+        ("touch -m -d @5 trial.txt; test $(stat -c %Y trial.txt) = 5", 2),
+        ("echo 100 1<> trial.txt; touch -m trial.txt", 202),
+    ],
+)
+def test_modification_time_makes_no_trial_result_an_output(run_script, run_costage, tmp_path, script, expected_sum):
+    (tmp_path / "trial.txt").write_text("100\n")
+    result = run_script(f"echo 1 > own.txt; {script}", "--files-per-task=2", "--output=*.txt", "--wait", verb="submit")
+    assert result.returncode == 0, result.stderr
+    rows = run_costage("cat", f"/outputs/demo/{result.stdout.strip()}/*/*.txt").stdout.split()
+    assert sum(map(int, rows)) == expected_sum
+
+
 def test_retried_task_does_not_overwrite_a_finished_tasks_file(run_script, run_costage, tmp_path):
     script = "test {index} = 0 -o -e repaired && cat $COSTAGE_FILE_LIST > result.txt"
     submission = run_script(script, "--files-per-task=2", "--wait", verb="submit")

@@ -39,7 +39,7 @@ class TracedJob:
             path.mkdir()
         (self.directory / "link").symlink_to(root / "linked")
 
-    def run_attempt(self, script, indexes=(0, 1), attempt=0, is_concurrent=False, run_count=1):
+    def run_attempt(self, script, indexes=(0, 1), attempt=0, is_concurrent=False, run_count=1, retry_id=None):
         """Return the reason code of each task. `$I` is its index, and `$0` that of its run."""
         launch = Launch(
             command=("{file}",),
@@ -52,6 +52,7 @@ class TracedJob:
             task_count=2,
             attempt=attempt,
             submitted_at=self.submitted_at,
+            retry_id=retry_id,
         )
         records = self.records = WriteRecords(self.job_root / "writes", launch)
         tree = SubmitTree(str(self.directory), str(self.job_root))
@@ -191,7 +192,7 @@ def test_attempt_without_the_records_overwrites_only_its_own_files(job):
 
 
 def test_untraceable_task_fails_only_if_the_submit_directory_changes(job, monkeypatch):
-    def refuse_filter(traces_reads, traces_mappings):
+    def refuse_filter(traces_reads, traces_mappings, traces_times):
         raise OSError("seccomp is unavailable")
 
     monkeypatch.setattr(write_tracer, "SystemCallListener", refuse_filter)
@@ -360,3 +361,26 @@ def test_reading_events_ends_although_the_queue_refills(tmp_path):
         for _ in range(2000):
             add_events()
         assert len([add_events() for _ in itertools.islice(inotify.iterate_events(), 5000)]) == 4000
+
+
+def test_rerun_repeats_an_append_only_after_a_retry(job):
+    assert job.run_attempt("echo $I >> rows", retry_id="") == ["", ""]
+    for attempt in (1, 2):
+        assert job.run_attempt("echo $I >> rows || true", attempt=attempt, retry_id="") == ["output_failed"] * 2
+    assert (job.directory / "rows").read_text() == "0\n1\n"
+    assert job.run_attempt("echo $I >> rows", attempt=3, retry_id="request") == ["", ""]
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "echo header > rows-$I; echo 1 >> rows-$I",
+        "rm -f rows-$I; echo 1 >> rows-$I; echo 2 >> rows-$I",
+        "exec >> rows; test $I = 0 -o -e lost; echo $I; echo $I >> rows",
+        "echo $I | TMPDIR=$PWD/../unrelated tee -a ../unrelated/log",
+    ],
+)
+def test_rerun_may_append_to_a_file_without_results_of_its_earlier_run(job, script):
+    job.run_attempt(script, retry_id="")
+    (job.directory / "lost").touch()
+    assert job.run_attempt(script, [1], attempt=1, retry_id="") == [""]

@@ -19,7 +19,7 @@ from costage.model.processes import (
     read_process_link,
 )
 from costage.model.tasks import decode_task_set, encode_task_set, subtract_task_set, unite_task_sets
-from costage.worker.errors import OverwriteError
+from costage.worker.errors import OverwriteError, ShareError
 from costage.worker.file_operations import FileOperation, WriteMode, is_below
 from costage.worker.overwrites import hash_prefix
 from costage.worker.submit_tree import FileKind, SubmitTree
@@ -146,6 +146,7 @@ class TaskWrites:
             size = status.st_size if status and stat.S_ISREG(status.st_mode) else 0
             if status and size and mode is not WriteMode.APPEND and not record.writers:
                 self._require_known_writer(operation, status)
+            self._check_repeated_append(record, operation, size)
             other_writers = subtract_task_set(record.writers, self._own_task)
             if other_writers and record.replacing_task != self._index:
                 record.replacing_task = None
@@ -165,6 +166,26 @@ class TaskWrites:
             yield True
             if record.writers != previous_writers or source_path or not status:
                 self._records.label_file(path, record.writers)
+
+    def _check_repeated_append(self, record: FileRecord, operation: FileOperation, size: int) -> None:
+        """Raise if `operation` appends to data of the task's lost run, and keep the fields that show this current."""
+        path, mode = operation.path, operation.mode
+        if record.stale_writers and os.path.isfile(path):
+            size = _read_size(path)
+        if size != record.size:
+            record.size, record.idle_writers = size, b""
+        is_discarded = not size or mode in (WriteMode.REPLACE, WriteMode.REMOVE)
+        record.stale_writers = b"" if is_discarded else subtract_task_set(record.stale_writers, record.idle_writers)
+        if mode is not WriteMode.APPEND:
+            return
+        if not subtract_task_set(self._own_task, record.stale_writers) and self.classify_file(path) is FileKind.RESULT:
+            raise ShareError(
+                "output_failed",
+                f"the task runs again after a loss, and would repeat its appends to {self.format_name(path)!r}: "
+                "remove the data of its earlier run from that file, unless it is a log, and retry",
+            )
+        if subtract_task_set(self._own_task, record.writers):
+            record.idle_writers = unite_task_sets(record.idle_writers, self._own_task)
 
     def _protect_content(self, record: FileRecord, operation: FileOperation, writers: bytes, is_open: bool) -> None:
         path, is_update = operation.path, operation.mode is WriteMode.UPDATE

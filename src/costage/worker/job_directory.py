@@ -45,6 +45,8 @@ class Launch(msgspec.Struct, frozen=True, kw_only=True):
     submitted_at: float = 0.0
     overwriting_tasks: bytes = b""
     """`JobStatus.overwriting_tasks`"""
+    retry_id: str | None = None
+    """`JobStatus.retry_id`, or None with `--on-revoke requeue`, which asks for every rerun in advance."""
 
     @property
     def has_several_runs(self) -> bool:

@@ -315,13 +315,21 @@ class PrivateDirectories:
         self._snapshot: DirectorySnapshot | None = None
         self._linked_files: LinkedFiles | None = None
         self._digests: dict[bytes, bytes] | None = None
+        self.has_copied_matches = False
+        """Whether a copied file matches `--output`, once `create_directory` has returned."""
         self._unused_directories: list[PrivateDirectory] = []
         self._lock = threading.Lock()
         self._restore_lock = threading.Lock()
 
     def create_directory(self, path: Path) -> PrivateDirectory:
         with self._lock:
-            self._snapshot = self._snapshot or self._load_snapshot()
+            if not self._snapshot:
+                self._snapshot = self._load_snapshot()
+                self.has_copied_matches = any(
+                    is_output_name(os.fsdecode(entry.name), self._launch.output_globs)
+                    for entry in self._snapshot.entries
+                    if stat.S_ISREG(entry.mode) and entry.data
+                )
             self._linked_files = self._linked_files or LinkedFiles(self._snapshot)
             if self._unused_directories:
                 directory = self._unused_directories.pop()

@@ -50,7 +50,8 @@ class SubmitTree:
     def __init__(self, directory: str, job_root: str) -> None:
         """`job_root` holds the supervisors' files, and may be below `directory`."""
         self.root = os.path.realpath(directory)
-        excluded = ["/proc", "/sys", os.path.realpath(job_root)]
+        self.job_root = os.path.realpath(job_root)
+        excluded = ["/proc", "/sys", self.job_root]
         self._excluded_directories = [path for path in excluded if not is_below(self.root, path)]
         self._link_results: dict[str, bool] = {}
 

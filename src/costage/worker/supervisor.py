@@ -421,6 +421,7 @@ class WorkerSupervisor:
                 task.index,
                 named_files.digests,
                 needs_tracer=self._has_several_writers or bool(named_files.digests),
+                traces_times=self._private_directories.has_copied_matches,
             )
             try:
                 exit_status = self._workers[worker_index].run_command(request)

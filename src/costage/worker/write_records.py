@@ -28,6 +28,13 @@ class FileRecord(msgspec.Struct):
     """The last writer, if it has an `ExpectedContent` for the other writers' data."""
     process_ids: list[bytes] = []
     """In decimal, those of the process that last created or replaced the file, and of its parent."""
+    retry_id: str | None = None
+    stale_writers: bytes = b""
+    """The tasks that wrote the file in a run which is repeated without the user's request."""
+    size: int = 0
+    """Before the latest operation."""
+    idle_writers: bytes = b""
+    """The tasks that first opened the file at `size`, for appending."""
 
 
 class ExpectedContent(msgspec.Struct, frozen=True):
@@ -59,6 +66,8 @@ class WriteRecords:
         self._marker_directory = Path(launch.working_directory, f".costage-overwrites-{launch.submitted_at:.6f}")
         """Has the `writers` of each task's expected contents, for an attempt at another site."""
         self.attempt = launch.attempt
+        self._retry_id = None if launch.output_globs else launch.retry_id
+        """None if any rerun may repeat a local append."""
         self.submitted_at = launch.submitted_at
         self._overwriting_tasks = decode_task_set(launch.overwriting_tasks)
         self.has_several_tasks, self.has_several_runs = launch.task_count > 1, launch.has_several_runs
@@ -116,6 +125,13 @@ class WriteRecords:
                 return True
         return False
 
+    def _inherit_record(self, record: FileRecord) -> None:
+        writers = self.remove_reruns(record.writers, record.attempt)
+        stale_writers = unite_task_sets(record.stale_writers, subtract_task_set(record.writers, writers))
+        is_requested = self._retry_id is None or self._retry_id != record.retry_id
+        record.writers, record.stale_writers = writers, b"" if is_requested else stale_writers
+        record.attempt, record.open_tasks, record.replacing_task = self.attempt, {}, None
+
     @contextlib.contextmanager
     def lock_record(self, path: str) -> Iterator[FileRecord]:
         """Yield the record of `path`, and save its changes. This excludes other threads, processes and machines."""
@@ -127,10 +143,10 @@ class WriteRecords:
                 line = file.readline()
                 record = msgspec.json.decode(line, type=FileRecord) if line else FileRecord(self.attempt)
                 if record.attempt != self.attempt:
-                    writers = self.remove_reruns(record.writers, record.attempt)
-                    record = FileRecord(self.attempt, writers, process_ids=record.process_ids)
+                    self._inherit_record(record)
+                record.retry_id = self._retry_id
                 yield record
-                if not record.writers:
+                if not (record.writers or record.stale_writers):
                     os.unlink(record_path)
                 elif (new_line := msgspec.json.encode(record) + b"\n") != line:
                     os.pwrite(file.fileno(), new_line, 0)  # Without truncation, a kill leaves a whole first line.

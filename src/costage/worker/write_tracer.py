@@ -14,12 +14,13 @@ from concurrent.futures import ThreadPoolExecutor
 from costage.model.linux import get_cached_file_identity
 from costage.model.processes import iterate_process_tree, list_process_directory, read_named_fields
 from costage.worker.collisions import TaskWrites, get_file_status, iterate_locked_paths
-from costage.worker.errors import OverwriteError, ShareError
+from costage.worker.errors import ShareError
 from costage.worker.file_operations import (
     FileOperation,
     WriteMode,
     connects_to_container_engine,
     decode_call,
+    emulate_time_change,
     reads_other_file,
 )
 from costage.worker.lease import POLL_INTERVAL, AttemptLease
@@ -69,6 +70,7 @@ class WriteTracer:
         records: WriteRecords,
         tree: SubmitTree,
         original_digests: dict[bytes, bytes],
+        traces_times: bool,
         lease: AttemptLease,
     ) -> None:
         """Call this in the thread that starts the commands. With `original_digests`, reads are traced too."""
@@ -95,7 +97,9 @@ class WriteTracer:
             threading.Thread(target=self._run_thread, args=[function], daemon=True).start()
         try:
             traces_reads = bool(original_digests)
-            self._listener = SystemCallListener(traces_reads, traces_mappings=traces_reads or records.has_several_runs)
+            self._listener = SystemCallListener(
+                traces_reads, traces_mappings=traces_reads or records.has_several_runs, traces_times=traces_times
+            )
             self._is_listening.set()
         except OSError as error:
             self._filter_error = str(error)
@@ -180,13 +184,17 @@ class WriteTracer:
         with self._record_failure():
             try:
                 self._handle_call(call)
-            except OverwriteError as error:
+            except ShareError as error:
                 self._error = error
                 self._listener.resume_call(call, errno.EPERM)
         self._pending_calls.task_done()
         self._listener.resume_call(call)
 
     def _handle_call(self, call: SystemCall) -> None:
+        if call.name == "utimensat":
+            with contextlib.suppress(OSError):  # The kernel then executes the call, and returns its error.
+                self._listener.resume_call(call, is_emulated=emulate_time_change(call, self._tree.job_root))
+            return
         try:
             if call.name == "connect":
                 with contextlib.suppress(PermissionError):

@@ -359,7 +359,11 @@ class JobRunner:
         launch = build_launch(
             job, shares, directory, variables, self.config.grace_period, self._backend.holds_idle_slots, attempt.attempt
         )
-        launch = msgspec.structs.replace(launch, overwriting_tasks=self.tracker.get_overwriting_tasks(attempt))
+        launch = msgspec.structs.replace(
+            launch,
+            overwriting_tasks=self.tracker.get_overwriting_tasks(attempt),
+            retry_id=None if job.spec.on_revoke == "requeue" else attempt.retry_id,
+        )
         if attempt.max_width and (grant := self.tracker.get_grant(job.job_id)):
             ready_indexes = decode_task_set(grant.ready_tasks)
             shares = [share for share in shares if share.index in ready_indexes][: job.worker_count]
