@@ -32,8 +32,8 @@ tested with a substitute for the engine's socket.
 a cache's location is lost unless correct programs fail too. So is one that is overwritten under a lock, like a counter. Without
 root, no interface attributes a daemon's write.
 
-**Regression.** Jobs with `--output` failed if all tasks rewrote a status marker in the original directory. Their results are declared,
-so such a file now counts only if its writer reads it back (`test_undeclared_file_may_be_overwritten_unless_it_is_read_back`).
+**An exemption that was undone.** Jobs with `--output` failed if all tasks rewrote a PID file in the original directory, so files that
+`--output` does not declare were exempted. That lost their data, and [brought R4-2 back](bug-undeclared-and-read-results.md).
 
 **Further finds (R8-3 to R8-5).** A worker's scratch file and a mapped running total failed correct jobs, and a retry at another site
 overwrote an outside file. Reads and mappings now exempt the former, and files are labelled everywhere; see `tests/unit/test_local_writes.py`.

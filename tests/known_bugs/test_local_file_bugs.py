@@ -1,0 +1,52 @@
+"""Local files whose use the supervisor misjudges."""
+
+import pytest
+
+from tests.known_bugs.support import (
+    archive_dataset,
+    check_promise,
+    mark_known_bug,
+    read_output,
+    run_costage,
+    run_script,
+    wait_for_job,
+)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def dataset(testbed):
+    archive_dataset(testbed)
+
+
+@mark_known_bug("local 1")
+def test_retry_does_not_repeat_an_append_to_a_local_file(testbed, tmp_path):
+    status = run_script(testbed, "echo {index} >> rows; test -e repaired", tmp_path, files_per_task=1)
+    assert status.state == "failed"
+    (tmp_path / "repaired").touch()
+    run_costage(testbed, "retry", status.id)
+    status, rows = wait_for_job(testbed, status.id), (tmp_path / "rows").read_text().split()
+    check_promise(status.state != "completed" or len(rows) == 2, f"completed with the rows {rows}")
+
+
+@mark_known_bug("local 2")
+def test_single_task_does_not_save_a_touched_trial_result(testbed, tmp_path):
+    (tmp_path / "trial.txt").write_text("100")
+    status = run_script(testbed, "echo 1 > own.txt; touch -m trial.txt", tmp_path, output="*.txt")
+    assert status.state == "completed"
+    check_promise(read_output(testbed, f"/outputs/demo/{status.id}/0/trial.txt")[0] is None, "saved the trial's result")
+
+
+@mark_known_bug("R12-3")
+def test_parameter_file_may_be_moved_into_an_output_and_extended(testbed, tmp_path):
+    (tmp_path / "parameters").write_text("cut=1\n")
+    status = run_script(testbed, "mv parameters report; echo sum=1 >> report", tmp_path, output="report")
+    assert status.state == "completed" or "every task would repeat" in status.reason
+    check_promise(status.state == "completed", status.reason)
+
+
+@mark_known_bug("local 3")
+def test_tasks_may_overwrite_a_status_file(testbed, tmp_path):
+    script = "echo 1 > sum; echo finished {index} > $COSTAGE_SUBMIT_DIRECTORY/status"
+    status = run_script(testbed, script, tmp_path, output="sum", files_per_task=1)
+    assert status.state == "completed" or "overwrote 'status'" in status.reason
+    check_promise(status.state == "completed", status.reason)
