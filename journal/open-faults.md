@@ -8,7 +8,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
-| K9, K3, T8-8 | Tasks or `{file}` runs overwrite a local result that [looks like no result](bug-k9-local-writes.md): it is in a cache or a temporary directory, is hidden or outside the submit directory and written under a lock, was read before the next run or, if it is hidden or outside, the next task, is neither linked nor matched in a job with `--output` (where a shared scratch file is noticed only if the job mentions the submit directory), or is written by a daemon such as `sshd`. The job completes. | `test_tasks_do_not_overwrite_a_result_in_a_cache_directory` |
+| K9, K3, T8-8 | Tasks or `{file}` runs overwrite a local result that [looks like no result](bug-k9-local-writes.md): it is in a cache or a temporary directory, is hidden or outside the submit directory and written under a lock, was read before the next run or, if it is hidden or outside and named as a scratch file, the next task, or is written by a daemon such as `sshd`. The job completes. | `test_tasks_do_not_overwrite_a_result_in_a_cache_directory` |
 | D10 | All control state and both replicas of an output are lost, one by a rollback, and the backup is over 7 days old. The output [counts as removed](bug-restore-removes-lost-output.md), so datasets shrink. | |
 
 ## Wrong answers
@@ -22,6 +22,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R10-2 | A writer creates and locks its result on the mount, another mount's `flock -n` on it is refused, and the writer fails before its first write. [The contender has completed the empty file](bug-r10-2-locked-empty-result.md). | `test_refused_contender_does_not_complete_the_result_of_a_failed_lock_holder` |
 | R8-7 | On the mount, a pattern such as `skims/*/a` matches an unfinished job's files outside its directory, and they are first opened after 30 s, or by no descendant of the expanding process. The result is partial. | `test_piped_glob_does_not_omit_a_failed_task` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
+| local 1 | A task appends to a local file, and runs again after `retry`, with `--output` or `--on-revoke requeue`, at another site, or untraced. Its rows are doubled, since [a log looks the same](bug-lost-task-repeats-local-appends.md). | `test_retry_does_not_repeat_an_append_to_a_local_file` |
+| local 2 | A job of one task and one run, which [has no tracer](bug-touched-trial-result.md), runs `touch -m` on a copied match of `--output`. It saves that file. | `test_single_task_does_not_save_a_touched_trial_result` |
 | R8-6 | A task renames a copied trial result to match `--output`, and touches it or appends to it, and 64 other data files are newer. Every task saves the trial's data. | `test_old_trial_result_is_not_extended_under_another_name` |
 | K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
 | R9-5 | All control state is lost while a retry that the backup lacks runs without its agent, and has saved nothing. The next retry has its number, so both save. | `test_retry_after_the_loss_of_all_state_repeats_no_attempt_number` |
@@ -37,6 +39,9 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
 | K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |
 | R12-1 | A task with several `{file}` runs or checked originals gets a signal without `SA_RESTART` in a shared, writable `mmap`. The call fails with `EINTR`. | `test_signal_interrupts_no_mapping_of_a_file_run` |
+| R12-3 | A task moves a copied parameter file into an output, and extends it. It fails, since [a trial's result looks the same](bug-r6-4-renamed-trial-result.md). The fix of R8-6 caused it. | `test_parameter_file_may_be_moved_into_an_output_and_extended` |
+| local 3 | Tasks write different texts to one status file, or reuse a scratch file that is neither named so nor temporary. They fail, since [a result looks the same](bug-undeclared-and-read-results.md). The fix of K9 caused it. | `test_tasks_may_overwrite_a_status_file` |
+| local 4 | Tasks on two machines use one node-local path, which has a single write record. A task that rewrites its own file fails. By the code, the other machine's write can also hide an overwrite. | `test_tasks_on_two_machines_may_use_equal_node_local_paths` |
 | K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
 | copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`, since [its disk may be old](bug-tape-first-reads-logged-as-lost.md). Nothing is read twice. | `test_reboot_does_not_make_first_reads_count_as_lost_copies` |
@@ -67,9 +72,7 @@ None has a test yet.
 Models found these by reading, or saw them once. None has been tried.
 
 - On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
-- A lost task repeats its appends to a local file: 54 rows instead of 36. An outage of the agent or of all brokers that outlasts the lease loses tasks with such a file open.
 - `admin backup` succeeds on a newly emptied state, and could replace a good file. A restore undoes a later `catalog remove`.
-- Write records are keyed by path, so equal node-local paths on two machines may collide.
 - One stalled repair may block the others of its link.
 
 ## Checks

@@ -6,11 +6,11 @@ recorded, and the file must have it again when the task ends.
 
 import contextlib
 import os
-import re
 import stat
 import time
 from collections.abc import Iterator
 
+from costage.model.paths import LOCK_NAME
 from costage.model.processes import (
     list_descendants,
     list_process_directory,
@@ -30,7 +30,6 @@ CLOSE_TIMEOUT = 3.0
 _POLL_INTERVAL = 0.01
 _MAX_PID_FILE_SIZE = 16
 _SQLITE_HEADER = b"SQLite format 3\0"
-LOCK_NAME = re.compile(r"((?<![bc])lock|lockfile|lck|mutex|\.pid)$", re.IGNORECASE)
 
 
 def get_file_status(path: str) -> os.stat_result | None:

@@ -12,7 +12,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-from costage.worker.collisions import LOCK_NAME, TaskWrites, get_file_status
+from costage.model.paths import LOCK_NAME
+from costage.worker.collisions import TaskWrites, get_file_status
 from costage.worker.errors import ShareError
 from costage.worker.file_operations import FileOperation, WriteMode
 from costage.worker.inotify import IN_ACCESS, IN_CLOSE_NOWRITE, IN_MODIFY, Inotify
