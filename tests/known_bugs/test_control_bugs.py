@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import build_model_config
-from costage.model.errors import QuotaExceededError
+from costage.model.errors import QuotaExceededError, TaskOverwriteError
 from costage.model.identity import Identity
 from costage.model.jobs import JobSpec
 from costage.model.records import UserPolicy
@@ -18,6 +18,7 @@ from costage.testbed import Server, Site, Tape, Topology
 from tests.known_bugs.support import check_promise, mark_known_bug, read_output
 from tests.unit.scheduler.conftest import FILE_SIZE, CheckedModel
 from tests.unit.scheduler.test_retained_files import SITES
+from tests.unit.scheduler.test_task_outputs import Attempt, append_as_tasks, call_as_user
 
 
 @mark_known_bug("K52")
@@ -99,3 +100,18 @@ def test_other_users_take_no_reserved_output_space(site_count, quota):
         count_accepted_uploads(Identity(user))
     upload_count = count_accepted_uploads(Identity("demo", job_id=job_id))
     check_promise(upload_count >= 8, f"{upload_count} of the 8 uploads within the reservation were accepted")
+
+
+@mark_known_bug("T15-1")
+def test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer():
+    files = [File(f"/data/a/{index}", FILE_SIZE, "a", index) for index in range(2)]
+    model = CheckedModel(build_model_config(Topology(sites=SITES)), files)
+    model.submit("/data/a", worker_count=2, runtime=1000)
+    append_as_tasks(attempt := Attempt(model), "rows", None)
+    append_as_tasks(call_as_user(attempt), "rows", None)
+    attempt = attempt.retry_tasks(1)
+    try:
+        append_as_tasks(attempt, "rows", 1)
+    except TaskOverwriteError:
+        return
+    check_promise(False, "the rerun has appended its rows again")

@@ -32,11 +32,11 @@ def select_superseded_outputs(state: ClusterState, job_id: int | None, outputs: 
         if output.job_id == job_id
         and output.attempt < status.attempt
         # A restored job that waits for others has no tasks yet.
-        and (not state.jobs[status.job_id].file_ids or _find_task_index(output, task_count) in indexes)
+        and (not state.jobs[status.job_id].file_ids or find_task_index(output, task_count) in indexes)
     ]
 
 
-def _find_task_index(output: Output, task_count: int) -> int | None:
+def find_task_index(output: Output, task_count: int) -> int | None:
     """A numbered directory may be a year or a run, so it counts only if the writer is unknown."""
     job_id, directory_index = parse_job_output_path(output.path)
     is_task_directory = job_id == output.job_id and directory_index is not None and directory_index < task_count

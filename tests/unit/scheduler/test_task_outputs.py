@@ -132,10 +132,11 @@ def test_ended_attempt_changes_nothing_and_its_staged_outputs_are_deleted(model,
 def test_retry_starts_after_all_files_of_its_tasks_are_moved(model, monkeypatch):
     monkeypatch.setattr("costage.broker.tasks._SCAN_BATCH_SIZE", 2)
     attempt, moved_names = Attempt(model), [f"1/{index:02}" for index in range(30)]
-    for name in ["0/kept", *moved_names, "unknown"]:
+    for name in ["0/kept", *moved_names]:
         attempt.save_file(f"1/{name}")
+    attempt.save_file("1/kept", task_index=0)
     attempt.retry_tasks(1)
-    assert list_names(model) == ["1/0/kept", "1/unknown", *(f"earlier-attempts/1/0/{name}" for name in moved_names)]
+    assert list_names(model) == ["1/0/kept", "1/kept", *(f"earlier-attempts/1/0/{name}" for name in moved_names)]
     namespace = model.core.context.namespace
     with pytest.raises(ConflictError, match="unfinished attempts"):
         namespace.resolve_dataset([f"{ROOT}/**/29"], USER)

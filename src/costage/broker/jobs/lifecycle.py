@@ -33,6 +33,7 @@ from costage.model.segments import SegmentKind
 from costage.model.state import Change
 from costage.model.tasks import (
     assign_reruns,
+    count_finished_tasks,
     count_tasks,
     encode_task_set,
     get_unfinished_tasks,
@@ -41,6 +42,7 @@ from costage.model.tasks import (
 )
 from costage.protocol.service_api import JobReport
 from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT
+from costage.store.output_names import find_task_index
 
 MAX_ATTEMPT_COUNT = 10
 """A revoked job is not requeued after this many attempts."""
@@ -132,7 +134,7 @@ class JobLifecycle:
         """Begin the next attempt, which runs only the unfinished tasks."""
         job, status = self._context.state.jobs[job_id], self._statuses[job_id]
         attribute_replaced_files(self._context, job, status)
-        reopened = reopen_shared_tasks(self._context.namespace, job, self._couple_restored_tasks(job, status))
+        reopened = reopen_shared_tasks(self._context.namespace, job, self._couple_unknown_writers(job, status))
         if reopened is not status:
             self._context.apply(status := reopened)
         indexes = tuple(list_unfinished_tasks(job, status))
@@ -145,12 +147,16 @@ class JobLifecycle:
         fields |= {"site": None, "started_at": None, "ended_at": None, "is_launched": False}
         self._set_state(job_id, JobState.QUEUED, reason, failed_worker_indexes=(), **fields)
 
-    def _couple_restored_tasks(self, job: Job, status: JobStatus) -> JobStatus:
-        """A restore loses the record of which tasks have shared a file since the backup, so all of them may have."""
-        if status.reason_code != "restored" and not 0 < job.submitted_at <= self._context.state.recovered_at:
-            return status
+    def _couple_unknown_writers(self, job: Job, status: JobStatus) -> JobStatus:
+        """Any task may have saved an output of an unknown one, or have shared a file since the restored backup."""
+        is_restored = status.reason_code == "restored" or 0 < job.submitted_at <= self._context.state.recovered_at
         outputs = self._context.namespace.iterate_outputs(get_job_output_directory(job.user, job.job_id))
-        if not any(output.has_several_writers for output in itertools.islice(outputs, MAX_SCANNED_ENTRY_COUNT)):
+        task_count = count_tasks(job)
+        if not (is_restored or count_finished_tasks(job, status)) or not any(
+            (is_restored and output.has_several_writers)
+            or (output.size and output.job_id == job.job_id and find_task_index(output, task_count) is None)
+            for output in itertools.islice(outputs, MAX_SCANNED_ENTRY_COUNT)
+        ):
             return status
         return replace(status, coupled_tasks=encode_task_set(set(range(count_tasks(job))) - set(job.excluded_tasks)))
 

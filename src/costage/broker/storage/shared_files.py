@@ -25,6 +25,7 @@ from costage.model.tasks import (
 from costage.protocol.upload_api import UploadSpec
 from costage.store.environments import RETRY_WINDOW, may_run_again
 from costage.store.namespace import MAX_DATASET_FILE_COUNT, Namespace
+from costage.store.output_names import find_task_index
 
 MAX_APPENDED_PATH_COUNT = 16
 """Each change of a job's status repeats them."""
@@ -57,6 +58,17 @@ def _collect_tasks(runs: tuple[TaskRuns, ...], job_id: int) -> bytes:
 def _is_shared(runs: tuple[TaskRuns, ...], job_id: int) -> bool:
     """A file of a single task may be a checkpoint, which the task's next run continues."""
     return any(run.job_id != job_id for run in runs) or count_task_set(_collect_tasks(runs, job_id)) > 1
+
+
+def _has_unknown_task(output: Output) -> bool:
+    """Release 0.1 recorded only the job of an output."""
+    return output.job_id is not None and output.task_index is None
+
+
+def _find_possible_writers(job: Job, outputs: list[Output]) -> bytes:
+    indexes = {find_task_index(output, count_tasks(job)) for output in outputs}
+    known_indexes = [index for index in indexes if index is not None]
+    return encode_task_set(range(count_tasks(job)) if None in indexes else known_indexes)
 
 
 def _has_other_writers(output: Output, job_id: int) -> bool:
@@ -116,6 +128,11 @@ def require_counted_base(context: BrokerContext, identity: Identity, spec: Uploa
     base_runs = _list_runs(state, base)
     runs = (*base_runs, _build_run(state, identity, spec.task_index, math.inf))
     job, status = state.jobs[job_id], state.job_statuses[job_id]
+    if _has_unknown_task(base) and base.job_id == job_id and base.attempt < status.attempt and count_tasks(job):
+        raise TaskOverwriteError(
+            f"{base.path} has data of an earlier run of an unknown task, which may count twice: "
+            "rename the file, and retry the job"
+        )
     if not _collect_tasks(base_runs, job_id) and _may_replace_unrecorded_file(job, status, base):
         raise TaskOverwriteError(
             f"{base.path} may be a copy of a file that the tasks shared in an earlier attempt, whose data would "
@@ -171,12 +188,18 @@ def record_removed_results(context: BrokerContext, now: float, identity: Identit
     """Call this before `outputs` lose their names. A retry of their unfinished jobs must save them again."""
     state, tasks_by_job = context.state, defaultdict[int, bytes](bytes)
     # A superseded run's file that has not moved aside may be the result of the run that resumed from it.
-    results = (output for output in outputs if not output.path.split("/")[3].startswith(MOVED_OUTPUT_PREFIX))
+    results = [output for output in outputs if not output.path.split("/")[3].startswith(MOVED_OUTPUT_PREFIX)]
+    unattributed_outputs = defaultdict[int, list[Output]](list)
+    for output in results:
+        if output.job_id and output.job_id != identity.job_id and _has_unknown_task(output):
+            unattributed_outputs[output.job_id].append(output)
     for run in (run for output in results for run in _list_runs(state, output)):
         if run.job_id not in (0, identity.job_id):
             tasks_by_job[run.job_id] = unite_task_sets(tasks_by_job[run.job_id], run.tasks)
-    for job, status in list(filter(None, map(context.namespace.find_job, tasks_by_job))):
-        tasks = subtract_task_set(tasks_by_job[job.job_id], encode_task_set(job.excluded_tasks))
+    job_ids = sorted({*tasks_by_job, *unattributed_outputs})
+    for job, status in list(filter(None, map(context.namespace.find_job, job_ids))):
+        tasks = unite_task_sets(tasks_by_job[job.job_id], _find_possible_writers(job, unattributed_outputs[job.job_id]))
+        tasks = subtract_task_set(tasks, encode_task_set(job.excluded_tasks))
         tasks = unite_task_sets(tasks, status.removed_tasks)
         if tasks != status.removed_tasks and may_run_again(now, status):
             if job.job_id not in state.jobs:
