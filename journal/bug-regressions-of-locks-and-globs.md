@@ -17,3 +17,4 @@ A model that read these changes and tried them found each fault.
   `close`. Reads now record their version too, and the output is marked incomplete unless a process is certain to fail. Tests:
   `test_update_is_refused_if_it_derives_from_a_version_that_was_opened_before_the_lock`, `test_update_under_an_expired_lock_is_refused_visibly`.
 - **The wait for a directory's lock reduced a job's reserved rate.** It is no longer metered as a lookup.
+  Test: `test_wait_for_a_directory_lock_is_no_wait_for_data`.

@@ -11,7 +11,7 @@ another writer's.
 **Fix.** A lock orders a file's writes and saves. Processes save under a lock on the spool, and keep that record in shared memory.
 If one is killed during a save, the others' appends raise, since its result is unknown.
 
-**Cost.** A write waits during another thread's save. A signal handler's call during its own thread's save raises.
+**Cost.** A write waits during another thread's save. It caused [R10-6](bug-r10-6-save-in-a-signal-handler.md).
 
 **Test.** `tests/cluster/test_client_acknowledgements.py`: `test_concurrent_saves_of_one_file_keep_each_record_once` and
 `test_save_by_a_forked_child_repeats_no_append`.

@@ -1,10 +1,11 @@
-"""Makes the processes that share an output's spool after a fork act as one writer."""
+"""Makes the processes that share an output's spool after a fork, and their signal handlers, act as one writer."""
 
 import contextlib
 import fcntl
 import mmap
+import os
 import pickle
-from collections.abc import Iterator
+from typing import BinaryIO
 
 from costage.client.write.updates import UpdateUploader
 from costage.model.errors import ConflictError
@@ -22,38 +23,64 @@ _SHARED_ATTRIBUTES = (
 )
 
 
-class SharedSaveState:
-    """The uploader's state after the latest save of any process: a status byte and a pickle, in shared memory."""
+def allocate_save_state() -> mmap.mmap:
+    """Return shared memory for the uploader's state after the latest save of any process: a status and a pickle."""
+    return mmap.mmap(-1, _MEMORY_SIZE)
 
-    def __init__(self, uploader: UpdateUploader) -> None:
-        self._uploader = uploader
-        self._memory = mmap.mmap(-1, _MEMORY_SIZE)
+
+class SaveAttempt:
+    """One `save_file` call of `uploader`, under a lock on the spool. A signal handler may cancel it at any point.
+
+    CPython runs handlers only at calls and backward jumps, so never between a flag's check and the state's write.
+    """
+
+    def __init__(self, uploader: UpdateUploader, save_state: mmap.mmap) -> None:
+        self.uploader = uploader
+        self.is_cancelled = False
+        self._state = save_state
+        self._owns_state = False
+        self._lock_file: BinaryIO | None = None
 
     def save_file(self, descriptor: int, *, is_complete: bool) -> None:
-        uploader, memory = self._uploader, self._memory
-        with _lock_spool(descriptor):
-            if memory[0] == _SAVE_ENDED:
-                attributes, is_append_only = pickle.loads(memory[1:])
+        uploader, state = self.uploader, self._state
+        descriptor = os.dup(descriptor)  # A signal handler may close the original.
+        try:
+            self._lock_spool(descriptor)
+            if state[0] == _SAVE_ENDED:
+                attributes, is_append_only = pickle.loads(state[1:])
                 vars(uploader).update(attributes)
                 uploader.is_append_only &= is_append_only
-            elif memory[0] == _SAVE_IN_PROGRESS and uploader.expected_content_id is not None:
+            elif state[0] == _SAVE_IN_PROGRESS and uploader.expected_content_id is not None:
                 raise ConflictError(f"{uploader.path}: a process that shared the file ended during a save of it")
-            try:
-                memory[0] = _SAVE_IN_PROGRESS
+            if not self.is_cancelled:
+                state[0], self._owns_state = _SAVE_IN_PROGRESS, True
                 uploader.save_file(descriptor, is_complete=is_complete)
-            finally:
-                attributes = {name: getattr(uploader, name) for name in _SHARED_ATTRIBUTES}
-                data = pickle.dumps((attributes, uploader.is_append_only))
-                memory[1 : 1 + len(data)] = data
-                memory[0] = _SAVE_ENDED
+        finally:
+            self._release_state()
+            if self._lock_file:
+                self._lock_file.close()
+            os.close(descriptor)
 
+    def cancel_save(self) -> None:
+        """Leave the state that an exception at this point would. The next save first resolves a pending commit."""
+        self.is_cancelled = self.uploader.is_fenced = True
+        self._release_state()
 
-@contextlib.contextmanager
-def _lock_spool(descriptor: int) -> Iterator[None]:
-    """Reopen the spool, because forked processes share the lock of an inherited `descriptor`."""
-    with contextlib.ExitStack() as stack:
+    def _lock_spool(self, descriptor: int) -> None:
+        """Reopen the spool, because forked processes share the lock of an inherited `descriptor`."""
         with contextlib.suppress(OSError):  # Some scratch file systems have no locks.
-            file = stack.enter_context(open(f"/proc/self/fd/{descriptor}", "r+b"))
-            fcntl.flock(file, fcntl.LOCK_EX)
-            stack.callback(fcntl.flock, file, fcntl.LOCK_UN)
-        yield
+            if not self.is_cancelled:
+                self._lock_file = open(f"/proc/self/fd/{descriptor}", "r+b", buffering=0)  # noqa: SIM115
+                fcntl.flock(self._lock_file, fcntl.LOCK_EX)
+
+    def _release_state(self) -> None:
+        try:
+            attributes = {name: getattr(self.uploader, name) for name in _SHARED_ATTRIBUTES}
+            data = bytes([_SAVE_ENDED]) + pickle.dumps((attributes, self.uploader.is_append_only))
+            size = len(data)
+            if self._owns_state:
+                self._state[:size], self._owns_state = data, False
+        finally:
+            if self._lock_file:
+                with contextlib.suppress(OSError, ValueError):  # The attempt may have closed the file.
+                    fcntl.flock(self._lock_file, fcntl.LOCK_UN)

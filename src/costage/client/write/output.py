@@ -1,5 +1,6 @@
 """Writable files, which are spooled to local scratch space and saved at two sites."""
 
+import copy
 import functools
 import io
 import os
@@ -15,10 +16,10 @@ from typing import Any, TypeVar, cast
 
 from costage.client.session import Session
 from costage.client.write.close_context import find_calling_frame, find_unwinding_error
-from costage.client.write.forked_saves import SharedSaveState
+from costage.client.write.forked_saves import SaveAttempt, allocate_save_state
 from costage.client.write.updates import UpdateUploader
 from costage.client.write.upload import Uploader
-from costage.model.errors import PathExistsError, PathNotFoundError, UsageError
+from costage.model.errors import ConflictError, PathExistsError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 from costage.model.records import Output
 from costage.protocol.unfinished_outputs import mark_output, mark_until_saved, remove_own_marker
@@ -34,8 +35,8 @@ def _serialize_calls(method: _Method) -> _Method:
     def call_method(file: "OutputFile", *arguments: Any, **options: Any) -> Any:
         locks, process_id = file._locks, os.getpid()
         with locks.get(process_id) or locks.setdefault(process_id, threading.RLock()):
-            if file._saving_process_id == process_id:
-                raise UsageError(f"{file.name}: reentrant call during a save, as from a signal handler")
+            if attempt := file._attempts.get(process_id):
+                file._cancel_interrupted_save(attempt)
             return method(file, *arguments, **options)
 
     return cast(_Method, call_method)
@@ -45,16 +46,18 @@ class OutputFile(io.BufferedIOBase):
     """A seekable, readable and writable file. Only `close` and `fsync` save it; `flush` does not.
 
     If `close` raises, the file stays open with its content, and `close` may be called again.
-    A save makes the calls of other threads wait.
+    A save makes the calls of other threads wait. It starts again if a signal handler uses the file and returns.
     """
 
     def __init__(self, uploader: UpdateUploader, mode: str) -> None:
         self._spool = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
         self._uploader = uploader
-        self._save_state = SharedSaveState(uploader)
+        self._save_state = allocate_save_state()
         self._locks: dict[int, threading.RLock] = {}
         """By process id, so that a fork inherits no held lock."""
-        self._saving_process_id: int | None = None
+        self._attempts: dict[int, SaveAttempt] = {}
+        """The running save, by process id."""
+        self._is_completed = False
         self.name = uploader.path
         self.mode = mode
         self._is_marked = False
@@ -152,21 +155,45 @@ class OutputFile(io.BufferedIOBase):
     def _complete_output(self) -> None:
         if error := self._write_error:
             raise OSError(error.errno, f"{self.name} was not saved, because a write to its spool failed: {error}")
-        if not self.closed:
+        if not (self.closed or self._is_completed):
             self._save_version(is_complete=True)
-            self._discard_spool()
+        self._discard_spool()
 
     def _save_version(self, *, is_complete: bool) -> None:
-        self._spool.flush()
+        while not (self._attempt_save(is_complete=is_complete) or self._is_completed):
+            pass
+
+    def _attempt_save(self, *, is_complete: bool) -> bool:
+        """Return False if a signal handler has cancelled the attempt."""
+        process_id, attempt = os.getpid(), SaveAttempt(self._uploader, self._save_state)
         try:
-            self._saving_process_id = os.getpid()
-            self._save_state.save_file(self._spool.fileno(), is_complete=is_complete)
-        except PathExistsError:  # Another writer has won an exclusive creation.
-            remove_own_marker(self.name, self._uploader.marker_index, self._uploader.marker_id)
+            self._attempts[process_id] = attempt
+            if attempt.uploader is not self._uploader:
+                return False
+            self._spool.flush()
+            attempt.save_file(self._spool.fileno(), is_complete=is_complete)
+            if attempt.is_cancelled:
+                return False
+            if is_complete:
+                self._is_completed = True
+                self._spool.raw.close()  # At once, so that a handler's later write raises instead of being lost.
+        except (ConflictError, PathExistsError) as error:
+            if attempt.is_cancelled:  # The next attempt repeats any error that the handler's calls have not caused.
+                return False
+            if isinstance(error, PathExistsError):  # Another writer has won an exclusive creation.
+                remove_own_marker(self.name, self._uploader.marker_index, self._uploader.marker_id)
             raise
         finally:
-            self._saving_process_id = None
+            self._attempts.pop(process_id, None)
         self._uploader.record_change()  # A forked process may write to the spool unnoticed.
+        return True
+
+    def _cancel_interrupted_save(self, attempt: SaveAttempt) -> None:
+        """Continue with a copy of the uploader, since `attempt` resumes if the signal handler returns."""
+        uploader = copy.copy(attempt.uploader)
+        if self._uploader is attempt.uploader:
+            self._uploader = uploader
+        attempt.cancel_save()
 
     @_serialize_calls
     def abort(self) -> None:

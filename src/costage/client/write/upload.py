@@ -114,6 +114,8 @@ class Uploader:
         self.expected_content_id: int | None = None
         """If set, a save raises VersionConflictError unless it replaces this version. Each save advances it."""
         self.discards_unread_bytes = False
+        self.is_fenced = False
+        """A copy has taken over, so this uploader must start no commit that the copy does not know of."""
         self._session = session
         self._overwrite = overwrite
         self._on_progress = on_progress
@@ -262,6 +264,8 @@ class Uploader:
 
     def _send_request(self, request: Request[ReplyT]) -> ReplyT:
         while True:
+            if self.is_fenced:
+                raise ConflictError(f"{self.path}: a signal handler has used the file during this save")
             # The callback cancels a save by raising, so it precedes each attempt, that of the commit included.
             if self._on_progress:
                 self._on_progress(0)
