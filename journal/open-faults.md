@@ -35,7 +35,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | R12-4 | `python -c` runs in a directory of the mount, which its imports list. For 30 s it cannot read by name a file that another, unfinished job has saved below it, since [a glob looks the same](bug-l8-partial-results-outside-job-directory.md). The fix of R8-7 caused it. | `test_python_import_does_not_block_a_named_checkpoint` |
 | R8-9 | A rerun task resumes only from its output's size, a local file or an HTTPS read, and appends to that output outside the job's directory. It fails, since [a task that starts again looks the same](bug-r8-8-r8-9-checkpoint-evidence.md). The fix of R2-4 caused it. | `test_task_resumes_from_the_size_of_its_output` |
-| R10-6 | A signal handler writes or closes an output while its own thread saves it. The call raises `UsageError`; the fix of T11-9 caused it. | `test_signal_handler_saves_its_last_record_during_an_fsync` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
 | K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |
 | R12-1 | A task with several `{file}` runs or checked originals gets a signal without `SA_RESTART` in a shared, writable `mmap`. The call fails with `EINTR`. | `test_signal_interrupts_no_mapping_of_a_file_run` |
