@@ -42,7 +42,7 @@ def test_signal_handler_saves_its_last_record_during_an_fsync(testbed):
 
 
 def interrupt_request(request_type, handle_signal, *, is_after_reply=False):
-    """Return a patch that runs `handle_signal` in a signal handler before the first `request_type`, or after its success."""
+    """Return a patch that signals `handle_signal` before the first `request_type`, or after its success."""
 
     def call(session, request, **options):
         if not isinstance(request, request_type) or requests:
