@@ -13,3 +13,5 @@
 **The report's script** still failed: five repairs shared the link, so none finished in 150 s. Repairs over a link now
 start with one copy, and overlap as far as the rate of the latest one allows. That delays the others by one copy's time.
 Limiting only the required copies of outputs was not enough: one of two runs still failed. The test is in `tests/unit/test_repair_concurrency.py`.
+
+A stalled server does not block the link: six repairs of 8 MiB at 2 MB/s took 25 s, and no longer with a paused server at either end.

@@ -24,6 +24,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
 | local 1 | A task appends to a local file, and runs again after `retry`, with `--output` or `--on-revoke requeue`, at another site, or untraced. Its rows are doubled, since [a log looks the same](bug-lost-task-repeats-local-appends.md). | `test_retry_does_not_repeat_an_append_to_a_local_file` |
 | local 2 | A job of one task and one run, which [has no tracer](bug-touched-trial-result.md), runs `touch -m` on a copied match of `--output`. It saves that file. | `test_single_task_does_not_save_a_touched_trial_result` |
+| T15-1 | A task appended to an output under release 0.1, and another job or a user has appended since. A retry [adds the task's rows again](bug-t15-1-retry-of-unknown-tasks.md). | `test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer` |
 | R8-6 | A task renames a copied trial result to match `--output`, and touches it or appends to it, and 64 other data files are newer. Every task saves the trial's data. | `test_old_trial_result_is_not_extended_under_another_name` |
 | K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
 | R9-5 | All control state is lost while a retry that the backup lacks runs without its agent, and has saved nothing. The next retry has its number, so both save. | `test_retry_after_the_loss_of_all_state_repeats_no_attempt_number` |
@@ -72,7 +73,7 @@ Models found these by reading, or saw them once. None has been tried.
 
 - On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
 - `admin backup` succeeds on a newly emptied state, and could replace a good file. A restore undoes a later `catalog remove`.
-- One stalled repair may block the others of its link.
+- `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` failed once, and its output is lost. It then passed over 60 times under load.
 
 ## Checks
 

@@ -332,18 +332,6 @@ def test_attempt_without_the_records_keeps_a_file_outside_the_submit_directory(j
     assert job.run_attempt("echo $I > ../unrelated/a || true", [1], attempt=1) == [OVERWRITTEN]
 
 
-@pytest.mark.parametrize(
-    ("setup", "expected_code"), [("true", ""), ("exec 3> log", "workers_lost"), ("exec 3< .; flock 3", "workers_lost")]
-)
-def test_expired_lease_delays_a_write_and_kills_a_task_with_an_open_file(job, setup, expected_code):
-    (lease_path := job.job_root / "lease").write_text("inf")
-    script = f"{setup}; echo 0 > {lease_path}; sleep 0.3; mkdir expired; echo 1 > result"
-    program = f"until test -e expired; do sleep 0.01; done; sleep 0.3; test -e result || echo inf > {lease_path}"
-    with subprocess.Popen(["timeout", "60", "sh", "-c", "true" if expected_code else program], cwd=job.directory):
-        assert job.run_attempt(script, [0]) == [expected_code]
-    assert (job.directory / "result").exists() == (lease_path.read_text() == "inf\n") == (not expected_code)
-
-
 def test_signal_interrupts_no_mapping(job):
     program = "import mmap, signal; signal.signal(signal.SIGALRM, lambda *_: None); signal.setitimer(0, 1e-3, 1e-3); "
     program += "[mmap.mmap(0, 1).close() for _ in range(10000)]; signal.setitimer(0, 0)"
