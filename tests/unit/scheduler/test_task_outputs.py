@@ -522,3 +522,11 @@ def test_rename_by_the_user_makes_an_output_of_an_unfinished_job_selectable(mode
         namespace.resolve_dataset([f"{ROOT}/skims"])
     call_as_user(attempt).call(RenameOutput(f"{ROOT}/skims/a", f"{ROOT}/skims/b", False))
     assert len(namespace.resolve_dataset([f"{ROOT}/skims"])) == 1
+
+
+@pytest.mark.parametrize("failed_index", [0, 1])
+def test_task_that_appends_no_bytes_shares_the_file(model, failed_index):
+    base = (attempt := Attempt(model)).save_file("1/rows", task_index=0)
+    attempt.save_file("1/rows", overwrite=True, task_index=1, expected_content_id=base.content_id)
+    attempt.retry_tasks(failed_index)
+    assert (list_names(model), model.get_job(1).completed_task_count) == (["earlier-attempts/1/0/rows"], 0)

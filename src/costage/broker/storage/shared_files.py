@@ -174,7 +174,9 @@ def record_shared_file(context: BrokerContext, output: Output, replaced: Output)
     if not (output.job_id and replaced.size and (status := context.state.job_statuses.get(output.job_id))):
         return
     if parse_job_output_path(output.path)[0] == output.job_id:
-        runs = (*_list_runs(context.state, output), *_list_runs(context.state, replaced))
+        # The version moves aside with the task that has saved it, even if that task has changed no byte.
+        own_run = _build_run(context.state, output, output.task_index, output.saved_at)
+        runs = (own_run, *_list_runs(context.state, output), *_list_runs(context.state, replaced))
         tasks = _collect_tasks(runs, output.job_id)
         paths = _add_path(status.coupled_paths, output.path)
         updated = replace(status, coupled_tasks=unite_task_sets(status.coupled_tasks, tasks), coupled_paths=paths)
