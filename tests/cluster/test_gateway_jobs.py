@@ -302,7 +302,7 @@ def test_rejected_certificate_fails_only_the_job_that_got_no_reply(testbed, tmp_
     check_read_error(status, "certificate")
 
 
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=pytest.mark.long)])
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_reservation_completes_only_if_its_gateway_has_not_crashed(testbed, tmp_path, is_restarted):
     def hold_reservation():
         reservation = reserve_workers("/data/a", 1)

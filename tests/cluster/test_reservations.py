@@ -311,7 +311,6 @@ def test_release_reports_the_failure_of_a_local_worker_that_reached_no_agent(tes
     assert status.state == "failed" and paths[0] in status.reason
 
 
-@pytest.mark.long
 def test_reservation_does_not_complete_without_the_agent_of_its_site(testbed, tmp_path):
     paths = archive_dataset(testbed, 1)
 

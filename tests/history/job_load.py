@@ -135,6 +135,7 @@ class JobLoad:
                         self._read_standard_output(dataset, job)
                     if status.state not in ("failed", "revoked") or status.attempt >= MAX_RETRY_COUNT:
                         return
+                    self._recorder.record_event("job_retry", job=job_id, attempt=status.attempt)
                     job.retry()
 
     def _download_result(self, dataset, status):

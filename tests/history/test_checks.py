@@ -593,8 +593,9 @@ def test_version_that_was_open_during_a_fault_stays_for_its_lease(history, audit
 def test_only_a_retry_may_follow_a_final_state(history, is_retried, attempt, is_violation):
     history.add_submission(1)
     history.add_status(10, "failed")
+    history.add_event("job_result", 11, 12, job=1, dataset="/data/hot0", state="failed", lines=[])
     if is_retried:
-        history.add_event("job_result", 11, 12, job=1, dataset="/data/hot0", state="failed", lines=[])
+        history.add_event("job_retry", 13, 13, job=1, attempt=0)
     history.add_status(20, "completed", attempt=attempt)
     assert ("final_state_changed" in history.find_rules()) == is_violation
 

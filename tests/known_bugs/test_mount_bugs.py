@@ -159,3 +159,11 @@ def test_refused_contender_does_not_complete_the_result_of_a_failed_lock_holder(
     result = run_in_new_directory(testbed, mounts[0], tmp_path.name, script)
     assert result.stdout == "refused\n", result.stderr
     check_promise(not read_output(testbed, path)[1], "the empty output is complete")
+
+
+@mark_known_bug("R6-10")
+def test_lock_file_with_any_name_can_be_opened_after_its_creator_has_failed(testbed, mounts, tmp_path):
+    script = "(flock 9; exit 5) 9>> appended; echo failed; (flock 9; echo locked) 9>> appended"
+    result = run_in_new_directory(testbed, mounts[0], tmp_path.name, f"set +e; {script}")
+    assert result.stdout.startswith("failed\n"), result.stderr
+    check_promise(result.stdout == "failed\nlocked\n", result.stderr)

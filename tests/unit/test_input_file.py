@@ -280,12 +280,14 @@ def measure_reads(session, monkeypatch):
 
 
 def test_random_reads_cause_no_read_ahead(session, measure_reads):
-    def read_range(offset):
-        file.seek(offset)
+    def read_range(_):
+        # A repeated call takes a new offset, because buffered bytes would not be counted.
+        file.seek(offset := next(offsets))
         assert file.read(100) + file.read(29900) == CONTENT[offset : offset + 30000]
 
+    offsets = iter(random.Random(2).sample(range(len(CONTENT) - 30000), 1000))
     with open_input(session, "/data/large") as file:
-        sizes = measure_reads(read_range, random.Random(2).sample(range(len(CONTENT) - 30000), 200))
+        sizes = measure_reads(read_range, range(200))
     assert 0.8 * 200 * 30000 < sizes.total() < 1.35 * 200 * 30000
 
 

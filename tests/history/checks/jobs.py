@@ -37,8 +37,7 @@ def check_submissions(history):
 
 
 def check_statuses(history):
-    # The load retries a job after it has downloaded the result of a failed or revoked attempt.
-    retried_ids = {each.job for each in history.list_events("job_result") if each.state in ("failed", "revoked")}
+    retried_attempts = {(each.job, each.attempt) for each in history.list_events("job_retry")}
     for job_id, statuses in history.job_statuses.items():
         for status in statuses:
             has_reason = status.reason_code and re.search(r"\d", status.reason)
@@ -59,7 +58,8 @@ def check_statuses(history):
                 yield Violation("final_state_changed", f"the job had reached attempt {latest.attempt}", status)
                 break
             latest = status if status.attempt > latest.attempt else latest
-            if job_id in retried_ids and final.state in ("failed", "revoked") and status.attempt > final.attempt:
+            is_retried = (job_id, final.attempt) in retried_attempts
+            if is_retried and final.state in ("failed", "revoked") and status.attempt > final.attempt:
                 final = status if status.state in FINAL_STATES else final
             elif status.start > final.end + CLOCK_TOLERANCE and status.state != final.state:
                 description = f"the job had been {final.state} {status.start - final.end:.1f} s earlier"

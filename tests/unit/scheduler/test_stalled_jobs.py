@@ -45,6 +45,18 @@ def test_queued_job_outlasts_the_loss_of_its_site(create_model):
         model.wait_for_state(job_id, "completed")
 
 
+@pytest.mark.parametrize("fields", [{"files_per_task": 1}, {"output_globs": ("result",)}])
+def test_job_with_tasks_or_output_globs_is_retried_while_its_site_is_lost(create_model, fields):
+    model = create_model({"a": 10})
+    job_id = model.submit("/data/a", site="west", runtime=100, time_limit=3600, **fields)
+    model.advance_until(lambda: model.state.job_statuses[job_id].is_launched)
+    model.unreachable.add("west")
+    model.call(CancelJob(str(job_id)))
+    model.advance(model.config.server_lost_timeout + 2)
+    model.call(RetryJob(str(job_id), ResourceChanges(site="east")))
+    model.wait_for_state(job_id, "completed")
+
+
 def test_job_that_is_cancelled_at_a_lost_site_releases_its_booking(create_model):
     model = create_model({"a": 10})
     job_id = model.submit("/data/a", site="west", runtime=100, time_limit=3600)
