@@ -133,11 +133,13 @@ def test_data_file_with_an_absolute_path_is_read_as_submitted(testbed, tmp_path)
         (source / "cuts").write_text("edited")
         (tmp_path / "edited").touch()
         assert job.wait(TIMEOUT).reason_code == "input_changed"
+        status = job.retry().wait(TIMEOUT)
+        assert (status.attempt, status.state, status.reason_code) == (1, "failed", "input_changed")
         (source / "cuts").write_text("submitted")
         return read_outputs(job.retry())
 
     assert testbed.run_function("east", run_job) == {"0/result.txt": b"cut=submitted"}
-    assert (source / "log").read_text() == "abb"
+    assert (source / "log").read_text() == "abbb"
 
 
 def test_queued_job_fails_after_an_edit_of_its_data_and_loses_no_write(testbed, tmp_path):

@@ -7,6 +7,7 @@ import pytest
 from costage.model.errors import UnavailableError
 from costage.protocol.store_api import PeerStatus, Position
 from costage.store import peers
+from costage.store.codec import encode_value
 from costage.store.follower import StateFollower
 from costage.store.log import LoggedState
 
@@ -29,4 +30,19 @@ async def test_empty_log_does_not_confirm_that_there_are_no_outputs(tmp_path):
     with pytest.raises(UnavailableError):
         await follower.synchronize(0.1)
     follower.logged.position = Position(1, 1)
+    await follower.synchronize(60)
+
+
+async def test_head_of_etcd_confirms_no_state_that_lacks_a_delta_of_a_peer(tmp_path, monkeypatch):
+    follower = StateFollower(Mock(), Mock(data_directory=tmp_path))
+    follower.logged, follower.namespace, follower.peers = LoggedState(), Mock(get_stale_kinds=set), Mock()
+    follower.state, follower.logged.position = follower.logged.state, Position(1, 1)
+    reply = Mock(header=Mock(raft_term=2), list_entries=lambda: [Mock(value=encode_value(Position(1, 1)))])
+    follower.etcd, follower._lease_check = Mock(read_keys=AsyncMock(return_value=reply)), AsyncMock(raft_term=2)
+    statuses = {"west": PeerStatus(Position(1, 2), True, 0)}
+    monkeypatch.setattr("costage.store.follower.collect_latest_statuses", AsyncMock(return_value=statuses))
+    assert await follower._read_head() == Position(1, 2)
+    with pytest.raises(UnavailableError, match="cannot confirm"):
+        await follower.synchronize(0.1)
+    follower.logged.position = Position(1, 2)
     await follower.synchronize(60)
