@@ -3,11 +3,12 @@
 import sys
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 import costage
-from costage.blockserver.disk.store import parse_piece_name
+from costage.blockserver.disk.store import PieceStore, parse_piece_name
 from costage.client.session import Session
 from costage.model.errors import UnavailableError
 from costage.model.records import ServerState
@@ -43,7 +44,7 @@ def restore_without_present_layouts(testbed, path):
     """Make the search copy the later replicas, as it does after the loss of every copy of the state."""
     patch = (
         "from costage.model.records import MissingNames; "
-        "backup.keep_present_outputs = lambda restored, present: MissingNames.NONE"
+        "backup.keep_present_outputs = lambda *arguments: MissingNames.NONE"
     )
     restore_with_patch(testbed, path, patch)
 
@@ -314,10 +315,10 @@ def test_delayed_rename_and_expired_removal_survive_the_loss_of_all_control_stat
     apply_faults(testbed.config.servers, testbed.faults.restart_process)
     renamer.wait_for_result()
     apply_faults(testbed.config.servers, testbed.faults.kill_process)
-    # The servers delete these markers after 7 days.
-    for server in testbed.config.servers:
-        for marker_path in Path(server.data_directory).glob("deleted/*"):
-            marker_path.unlink()
+    with mock.patch("costage.blockserver.disk.store.TOMBSTONE_LIFETIME", 0):
+        for server in testbed.config.servers:
+            (store := PieceStore(Path(server.data_directory), server.capacity)).expire_tombstones()
+            assert not store.list_tombstones(None, 1)
     erase_control_state(testbed)
     apply_faults(testbed.config.servers, testbed.faults.restart_process)
     testbed.wait_until_ready()

@@ -57,8 +57,8 @@ class MockServerAdmin:
         disk = self._disk
         return [replace(disk.pieces[key], label=disk.labels.get(key, b"")) for key in keys if key in disk.pieces]
 
-    async def get_status(self):
-        return SimpleNamespace(disk_id=self._disk.disk_id)
+    async def list_expired_markers(self, start_index):
+        return self._disk.expired_ids[start_index : start_index + 1]
 
     async def list_inventory(self, after_key):
         return InventoryPage("", await self.describe_pieces(sorted(self._disk.pieces)), None)
@@ -79,7 +79,7 @@ class RestorableCluster(Cluster):
     """It also stands in for the broker's `CoreRunner` and its connection pool. No agent deletes pieces."""
 
     def __init__(self):
-        self.disks = defaultdict(lambda: SimpleNamespace(pieces={}, labels={}, tombstones=set(), disk_id="disk"))
+        self.disks = defaultdict(lambda: SimpleNamespace(pieces={}, labels={}, tombstones=set(), expired_ids=[]))
         super().__init__()
 
     @property
@@ -458,22 +458,21 @@ def test_rename_that_only_a_late_site_has_stored_delays_lookups_but_one_late_ser
     assert [file.path for file in cluster.core.context.namespace.resolve_dataset([DIRECTORY])] == [f"{PATH}2"]
 
 
-@pytest.mark.parametrize("disk_id", ["disk", "replaced"])
-def test_output_without_pieces_and_markers_is_removed_or_fails_its_readers(cluster, disk_id):
-    cluster.save_output("removed")
+@pytest.mark.parametrize("is_removed", [True, False])
+def test_output_without_pieces_and_markers_is_removed_or_fails_its_readers(cluster, is_removed):
+    output = cluster.save_output("removed")
     backup = cluster.create_backup()
     cluster.now += TOMBSTONE_LIFETIME + 1
     cluster.disks.clear()
-    for name in cluster.state.servers:
-        cluster.disks[name].disk_id = disk_id
+    cluster.disks["west-0"].expired_ids = [1, output.content_id if is_removed else 2]
     cluster.stopped.add("west-0")
     cluster.restore_backup(backup)
     with pytest.raises(UnavailableError, match="west-0"):
         cluster.core.context.namespace.list_directory(ListDirectory(DIRECTORY))
     cluster.stopped.clear()
     cluster.run_search()
-    assert not cluster.state.recoveries and (PATH in cluster.state.outputs) == (disk_id == "replaced")
-    if disk_id == "replaced":
+    assert not cluster.state.recoveries and (PATH in cluster.state.outputs) != is_removed
+    if not is_removed:
         with pytest.raises(IntegrityError, match="on no block server"):
             cluster.core.context.namespace.resolve_dataset([DIRECTORY], USER)
         assert not cluster.save_output("again").is_lost
@@ -564,9 +563,11 @@ def test_server_that_was_searched_before_a_failover_delays_no_lookup(cluster):
     assert [file.path for file in cluster.core.context.namespace.resolve_dataset([DIRECTORY])] == [PATH]
 
 
-def test_output_that_old_disks_lack_fails_its_dataset(cluster):
+@pytest.mark.parametrize("backup_age", [0, TOMBSTONE_LIFETIME + 1])
+def test_output_that_old_disks_lack_fails_its_dataset(cluster, backup_age):
     cluster.save_output("first")
     backup = cluster.create_backup()
+    cluster.now += backup_age
     cluster.disks.clear()
     cluster.restore_backup(backup)
     with pytest.raises(IntegrityError, match="on no block server"):

@@ -75,6 +75,8 @@ class Manager:
                 return await self._disk.run(
                     self._store.list_tombstones, after_key, _MAX_TOMBSTONE_COUNT, min_generation
                 )
+            case block_admin.ListExpiredMarkers(start_index):
+                return await self._disk.run(self._store.list_expired_markers, start_index, _MAX_TOMBSTONE_COUNT)
             case block_admin.WriteLabels(labels):
                 return [label.key for label in labels if not await self._disk.run(self._write_label, label)]
             case block_admin.ReadLabels(keys):

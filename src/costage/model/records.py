@@ -320,8 +320,6 @@ class Recovery(Record, frozen=True):
     never_listed_servers: tuple[str, ...] | None = None
     """Those that every pass so far, of any leader, has lacked."""
     missing_names: MissingNames = MissingNames.LATEST
-    disk_ids: tuple[str, ...] = ()
-    """The disks that the servers had in the recovered state."""
 
     def follows_generation(self, generation: int) -> bool:
         if generation < PROVISIONAL_GENERATION_BASE:

@@ -10,6 +10,10 @@ from costage.protocol.capabilities import RequestClass
 from costage.protocol.conditions import Condition, Revision
 
 TOMBSTONE_LIFETIME = 7 * 86400.0
+MARKER_GENERATION_BASE = 1 << 63
+"""A removal marker is a tombstone whose generation is this base plus the fields of its `RemovedContent`.
+
+It applies to every replica at every site. The tombstone of a replica does not, since a move leaves one too."""
 MAX_PIECES_PER_REQUEST = 1000
 MAX_UNDIVIDED_COPY_SIZE = 32 << 20
 """One server copies a file of up to this size alone, without asking the others which blocks they have."""
@@ -137,6 +141,12 @@ class ListTombstones(_Request, frozen=True):
     min_generation: UInt64 = 0
 
 
+class ListExpiredMarkers(_Request, frozen=True):
+    """The reply has the next content ids whose removal markers have expired, in the order of their expiry."""
+
+    start_index: Annotated[int, msgspec.Meta(ge=0, lt=1 << 40)] = 0
+
+
 class WriteLabels(_Request, frozen=True):
     """Durably label the pieces that are not deleted. A label may arrive before its piece.
 
@@ -233,6 +243,7 @@ ManagementRequest = (
     | CopyFile
     | FetchPiece
     | ListTombstones
+    | ListExpiredMarkers
     | WriteLabels
     | ReadLabels
 )

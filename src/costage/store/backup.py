@@ -28,6 +28,7 @@ from costage.store.etcd import DEFAULT_TIMEOUT, CompactedError, EtcdClient, buil
 from costage.store.log_writer import LEASE_DURATION, LogWriter
 from costage.store.peers import TRANSFER_TIMEOUT, PeerClient, connect_peers
 from costage.store.registration import ProgressCallback, wait_for_catalogs
+from costage.store.restored_catalog import keep_catalog_removals, load_segment
 from costage.store.restored_outputs import keep_present_outputs
 from costage.store.restored_settings import keep_present_settings
 from costage.store.segment_store import compute_segment_id, fetch_segment
@@ -51,6 +52,22 @@ def _summarize_state(state: ClusterState) -> BackupSummary:
     return BackupSummary(state.time, sum(segment.file_count for segment in state.segments.values()), job_count)
 
 
+def _require_same_history(path: Path, state: ClusterState) -> None:
+    """After the loss of all control state, a scheduled backup must not replace the only copy of the former state."""
+    try:
+        with zipfile.ZipFile(path) as archive:
+            previous = log.load_image(decode_value(archive.read(_STATE_MEMBER), log.Image)).state
+    except (zipfile.BadZipFile, KeyError, FileNotFoundError, IntegrityError, ProtocolError):
+        return
+    except OSError as error:
+        raise UsageError(f"cannot check whether {path} may be replaced: {error.strerror}") from None
+    if previous.emptied_at != state.emptied_at:
+        raise ConflictError(
+            f"{path} is a backup of another cluster, or of this one before it lost its state: "
+            "restore it, remove it, or name another file"
+        )
+
+
 async def create_backup(config: ClusterConfig, path: Path, report_progress: ProgressCallback) -> BackupSummary:
     """Save everything that was committed before the call. `path` is replaced only by a complete backup."""
     async with connect_etcd(config, "") as etcd, connect_peers(config) as peers:
@@ -63,6 +80,8 @@ async def create_backup(config: ClusterConfig, path: Path, report_progress: Prog
         state = log.load_image(image).state
         if not state.sequence:
             raise UnavailableError("etcd holds no control state: no broker has run yet")
+        if path.is_file():
+            _require_same_history(path, state)
         # The broker deletes an environment only after it has committed the job's completion.
         ended_ids = {job_id for job_id, each in state.job_statuses.items() if not may_run_again(state.time, each)}
         environments = {key: value for key, value in entries.items() if parse_job_id(key) not in ended_ids}
@@ -113,8 +132,7 @@ def keep_present_reruns(restored: ClusterState, present: ClusterState) -> None:
     for job_id in restored.jobs.keys() & present.jobs.keys():
         status, later = restored.job_statuses[job_id], present.job_statuses[job_id]
         if restored.jobs[job_id].submitted_at == present.jobs[job_id].submitted_at and status != later:
-            if was_rerun := max(later.attempt, later.last_lost_attempt) > status.attempt:
-                restored.apply(Removal("DiscardedResult", job_id))
+            was_rerun = max(later.attempt, later.last_lost_attempt) > status.attempt
             reruns = [tasks for attempt, tasks in later.rerun_tasks.items() if attempt > status.attempt]
             status = replace(
                 status,
@@ -137,6 +155,46 @@ def keep_present_reruns(restored: ClusterState, present: ClusterState) -> None:
                 status = replace(status, finished_tasks=encode_task_set(range(count_tasks(job))))
                 status = reopen_tasks(job, status, status.removed_tasks)
             restored.apply(status)
+    _replace_exclusions(restored, present)
+
+
+def _replace_exclusions(restored: ClusterState, present: ClusterState) -> None:
+    """A retry may have ended any exclusion of the backup, so only those of `present` hold."""
+    for job_id in list(restored.discarded_results):
+        restored.apply(Removal("DiscardedResult", job_id))
+    if present.emptied_at != restored.emptied_at or present.time < restored.time:
+        return
+    for job_id, record in present.discarded_results.items():
+        status, later = restored.job_statuses.get(job_id), present.job_statuses.get(job_id)
+        if later and later.attempt != record.attempt:
+            continue
+        if status is None:
+            restored.apply(record)
+        elif later and max(later.attempt, later.last_lost_attempt) >= status.attempt:
+            restored.apply(replace(record, attempt=status.attempt))
+
+
+async def load_changed_jobs(peers: PeerClient, restored: ClusterState, present: ClusterState) -> None:
+    """Add to `restored` the jobs of its segments that have changed since, as by a retry."""
+    job_ids = {job_id for job_id in present.jobs.keys() - restored.jobs.keys() if job_id < restored.next_job_id}
+    for record in sorted(restored.segments.values(), key=lambda record: -record.index):
+        if job_ids and record.kind is SegmentKind.JOBS:
+            for job, status in (await load_segment(peers, record.segment_id)).jobs:
+                if job.job_id in job_ids and status != present.job_statuses[job.job_id]:
+                    restored.apply(job)
+                    restored.apply(status)
+                job_ids.discard(job.job_id)
+
+
+async def _list_archived_lost_ids(peers: PeerClient, restored: ClusterState, present: ClusterState) -> list[int]:
+    """Return the content ids of the lost outputs whose names have moved into a segment since the backup."""
+    content_ids = []
+    for segment_id, record in present.segments.items() if present.recovered_at > restored.time else ():
+        if record.kind is SegmentKind.OUTPUTS and segment_id not in restored.segments:
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                segment = await load_segment(peers, segment_id)
+                content_ids += [output.content_id for output in segment.outputs if output.is_lost]
+    return content_ids
 
 
 async def load_later_jobs(peers: PeerClient, restored: ClusterState, present: ClusterState) -> None:
@@ -144,8 +202,7 @@ async def load_later_jobs(peers: PeerClient, restored: ClusterState, present: Cl
     for segment_id, record in present.segments.items():
         if record.kind is SegmentKind.JOBS and segment_id not in restored.segments:
             with contextlib.suppress(UnavailableError, IntegrityError):
-                segment = await asyncio.to_thread(decode_value, await fetch_segment(peers, segment_id), Segment)
-                for job, status in segment.jobs:
+                for job, status in (await load_segment(peers, segment_id)).jobs:
                     known = present.job_statuses.get(job.job_id)
                     if known is None or known.attempt < status.attempt:
                         present.apply(job)
@@ -218,9 +275,12 @@ async def _replace_state(
         # Only now can no broker acknowledge a further change.
         present = await _read_latest_state(etcd, peers)
         await load_later_jobs(peers, logged.state, present)
+        await load_changed_jobs(peers, logged.state, present)
+        await keep_catalog_removals(peers, segments.save_segment, logged.state, present)
+        lost_ids = await _list_archived_lost_ids(peers, logged.state, present)
         keep_present_settings(logged.state, present)
         keep_present_reruns(logged.state, present)
-        missing_names = await asyncio.to_thread(keep_present_outputs, logged.state, present)
+        missing_names = await asyncio.to_thread(keep_present_outputs, logged.state, present, lost_ids)
         # An earlier restore of this backup has used the ids that follow the skipped ones.
         logged.state.next_job_id = max(logged.state.next_job_id, present.next_job_id)
         await writer.write_entries(environments)

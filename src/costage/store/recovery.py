@@ -43,7 +43,6 @@ def begin_recovery(
         next_job_id=state.next_job_id + has_history * _SKIPPED_JOB_COUNT,
         next_layout_id=state.next_layout_id + has_history * _SKIPPED_LAYOUT_COUNT,
         missing_names=missing_names,
-        disk_ids=tuple(server.disk_id for server in state.servers.values()),
     )
     state.apply(recovery)
     state.settings_lost_since = max(state.settings_lost_since, state.time)

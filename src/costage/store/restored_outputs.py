@@ -1,6 +1,7 @@
 """Passes to the recovery search what the state before a restore knew, and the block servers may not."""
 
 import bisect
+from collections.abc import Iterable
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,7 +12,9 @@ from costage.model.segments import SegmentKind
 from costage.model.state import ClusterState, get_layout_shape
 
 
-def keep_present_outputs(restored: ClusterState, present: ClusterState) -> MissingNames:
+def keep_present_outputs(
+    restored: ClusterState, present: ClusterState, archived_lost_ids: Iterable[int] = ()
+) -> MissingNames:
     """The servers of a label or a removal marker may be late, and a marker expires. Return what remains unknown."""
     is_continuation = present.emptied_at == restored.emptied_at and present.time >= restored.time
     # Without its layout, each later or moved replica would have to be copied.
@@ -26,7 +29,8 @@ def keep_present_outputs(restored: ClusterState, present: ClusterState) -> Missi
     _mark_uncommitted_uploads(restored, present)
     if not is_continuation:
         return MissingNames.ANY
-    _mark_absent_outputs(restored, present)
+    lost_ids = {*archived_lost_ids, *(output.content_id for output in present.outputs.values() if output.is_lost)}
+    _mark_absent_outputs(restored, present, lost_ids)
     _keep_later_jobs(restored, present)
     _keep_recall_windows(restored, present)
     _keep_damage(restored, present)
@@ -153,8 +157,8 @@ def _keep_nameless_outputs(restored: ClusterState, present: ClusterState) -> Non
         restored.next_file_id += 1
 
 
-def _mark_absent_outputs(restored: ClusterState, present: ClusterState) -> None:
-    """The search removes such an output only if no server has its data."""
+def _mark_absent_outputs(restored: ClusterState, present: ClusterState, lost_ids: set[int]) -> None:
+    """The search removes such an output only if no server has its data. One of `lost_ids` still has its name."""
     live_ids = [
         columns["content_id"][columns["is_durable"] & (columns["state"] != ReplicaState.DELETING.value)]
         for columns in present.files.iterate_columns()
@@ -171,5 +175,6 @@ def _mark_absent_outputs(restored: ClusterState, present: ClusterState) -> None:
         ):
             pending = restored.pending_outputs.get(content_id)
             may_be_removed = content_id not in absent_ids or present.pending_outputs[content_id].may_be_removed
+            may_be_removed = may_be_removed and content_id not in lost_ids
             label = pending.label if pending else None
             restored.apply(PendingOutput(content_id, file_id, may_be_removed, label, is_absent=True))

@@ -48,6 +48,9 @@ class ServerAdmin:
     async def list_tombstones(self, after_key: PieceKey | None = None, min_generation: int = 0) -> list[PieceKey]:
         return await self._send_request(block_admin.ListTombstones(after_key, min_generation), list[PieceKey])
 
+    async def list_expired_markers(self, start_index: int) -> list[int]:
+        return await self._send_request(block_admin.ListExpiredMarkers(start_index), list[int])
+
     async def write_labels(self, labels: list[block_admin.Label]) -> list[PieceKey]:
         """Return the keys of those of `labels` whose pieces the server lacks."""
         return await self._send_request(block_admin.WriteLabels(labels), list[PieceKey])

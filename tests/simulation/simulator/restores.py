@@ -41,9 +41,8 @@ class MockServerAdmin:
             if key in pieces
         ]
 
-    async def get_status(self):
-        """The search reads only `disk_id`."""
-        return self._disk
+    async def list_expired_markers(self, start_index):
+        return []
 
     async def list_inventory(self, after_key):
         return InventoryPage("", await self.describe_pieces(sorted(self._disk.pieces)), None)

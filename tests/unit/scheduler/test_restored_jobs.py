@@ -15,7 +15,7 @@ from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.model.state import ClusterState
 from costage.model.tasks import encode_task_set, list_unfinished_tasks
 from costage.protocol.job_api import RetryJob
-from costage.store import backup
+from costage.store import backup, restored_catalog
 from costage.store.codec import encode_value
 from costage.store.restored_outputs import keep_present_outputs
 
@@ -82,7 +82,7 @@ async def test_later_job_in_a_segment_stays(states, monkeypatch):
     ):
         present.apply(change)
     monkeypatch.setattr(
-        backup, "fetch_segment", mock.AsyncMock(return_value=encode_value(Segment(jobs=((job, status),))))
+        restored_catalog, "fetch_segment", mock.AsyncMock(return_value=encode_value(Segment(jobs=((job, status),))))
     )
     await backup.load_later_jobs(None, restored, present)
     keep_present_outputs(restored, present)
@@ -118,3 +118,39 @@ def test_repeated_restore_keeps_the_effects_of_a_later_retry(states):
         backup.keep_present_reruns(restored, present)
         present = restored
     assert (list_unfinished_tasks(present.jobs[1], present.job_statuses[1]), present.discarded_results) == ([0], {})
+
+
+@pytest.mark.parametrize(("attempt", "excluded_attempt"), [(0, 0), (1, 1), (1, 0)])
+def test_exclusion_after_the_backup_holds_unless_a_retry_followed(states, attempt, excluded_attempt):
+    saved, present = states
+    present.apply(status := replace(present.job_statuses[1], state=JobState.FAILED))
+    saved.replace_with(present)
+    present.apply(replace(status, attempt=attempt))
+    present.apply(DiscardedResult(1, excluded_attempt, present.time))
+    for _ in range(2):
+        (restored := ClusterState()).replace_with(saved)
+        backup.keep_present_reruns(restored, present)
+        assert [each.attempt for each in restored.discarded_results.values()] == [0] * (attempt == excluded_attempt)
+        present = restored
+
+
+def test_backup_alone_excludes_no_job(states):
+    _, restored = states
+    restored.apply(DiscardedResult(1, 0, restored.time))
+    backup.keep_present_reruns(restored, ClusterState())
+    assert not restored.discarded_results
+
+
+async def test_retry_of_a_job_in_a_segment_of_the_backup_ends_its_exclusion(states, monkeypatch):
+    restored, present = states
+    job, status = present.jobs[1], replace(present.job_statuses[1], state=JobState.FAILED)
+    for state in states:
+        state.apply(DiscardedResult(1, 0, present.time))
+        state.apply(CatalogSegment("jobs", 0, 0, kind=SegmentKind.JOBS))
+    restored.next_job_id = present.next_job_id
+    present.apply(replace(status, attempt=1))
+    data = encode_value(Segment(jobs=((job, status),)))
+    monkeypatch.setattr(restored_catalog, "fetch_segment", mock.AsyncMock(return_value=data))
+    await backup.load_changed_jobs(None, restored, present)
+    backup.keep_present_reruns(restored, present)
+    assert not restored.discarded_results and restored.job_statuses[1].last_lost_attempt == 1

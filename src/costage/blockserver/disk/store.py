@@ -11,6 +11,7 @@ import re
 import secrets
 import shutil
 import stat
+import struct
 import tempfile
 import threading
 import time
@@ -28,7 +29,7 @@ from costage.model.errors import AccessDeniedError, CostageError, IntegrityError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_stored_size
 from costage.model.striping.tags import TaggedBlock, count_pages, verify_block
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
-from costage.protocol.block_admin import TOMBSTONE_LIFETIME, PieceInfo
+from costage.protocol.block_admin import MARKER_GENERATION_BASE, TOMBSTONE_LIFETIME, PieceInfo
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +42,7 @@ _FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _MEDIUM_ERRNOS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
 _KEEPS_DATA_BIT = stat.S_ISVTX
 """In the mode of a tombstone whose piece still has readers, and may be repaired. A mode takes no disk space."""
+_CONTENT_ID = struct.Struct("<Q")
 PROBE_INTERVAL = 10.0
 """The page cache can hide a failed disk. A probe takes about five seeks, which is 0.6% of a hard disk's time."""
 
@@ -102,6 +104,7 @@ class PieceStore:
         self._pieces_directory = directory / "pieces"
         self._incoming_directory = directory / "incoming"
         self._deleted_directory = directory / "deleted"
+        self._expired_markers_path = directory / "expired-markers"
         self._condition = threading.Condition()
         self._locked_keys: set[PieceKey] = set()
         self._open_pieces: dict[PieceKey, PieceFile] = {}
@@ -362,10 +365,35 @@ class PieceStore:
         return heapq.nsmallest(limit, (key for key in keys if after_key is None or key > after_key))
 
     def expire_tombstones(self) -> None:
+        """Keep the content ids of removal markers: only they tell a restore that an absent output is not lost."""
+        markers = []
         with os.scandir(self._deleted_directory) as entries:
             for entry in entries:
                 if time.time() - entry.stat().st_ctime > TOMBSTONE_LIFETIME:
-                    os.unlink(entry)
+                    if (key := parse_piece_name(entry.name)) and key.generation >= MARKER_GENERATION_BASE:
+                        markers.append(key)
+                    else:
+                        os.unlink(entry)
+        if markers:
+            with self._expired_markers_path.open("ab") as file:
+                file.truncate(file.tell() - file.tell() % _CONTENT_ID.size)  # A crash may have left a partial entry.
+                file.writelines(_CONTENT_ID.pack(key.content_id) for key in markers)
+                file.flush()
+                os.fsync(file.fileno())
+            sync_directory(self.directory)
+            for key in markers:
+                (self._deleted_directory / str(key)).unlink()
+
+    def list_expired_markers(self, start_index: int, limit: int) -> list[int]:
+        try:
+            with self._expired_markers_path.open("rb") as file:
+                file.seek(start_index * _CONTENT_ID.size)
+                data = file.read(limit * _CONTENT_ID.size)
+        except FileNotFoundError:
+            return []
+        except OSError as error:
+            raise _convert_error(error, "list the expired markers") from error
+        return [each for (each,) in _CONTENT_ID.iter_unpack(data[: len(data) - len(data) % _CONTENT_ID.size])]
 
     def _load_directory(self) -> None:
         if not (self._label_path.exists() and self._pieces_directory.exists()):

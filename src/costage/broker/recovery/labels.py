@@ -20,17 +20,12 @@ from costage.model.placement import accepts_replicas, is_label_quorum, list_labe
 from costage.model.records import Output, Removal, RemovedContent, Replica, ReplicaState, Server, ServerState
 from costage.model.state import Change
 from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, TOMBSTONE_LIFETIME, Label
+from costage.protocol.block_admin import MARKER_GENERATION_BASE, MAX_PIECES_PER_REQUEST, TOMBSTONE_LIFETIME, Label
 from costage.protocol.rpc_base import BrokerRequest
 from costage.protocol.upload_api import CommitUpload, FinishTask
 from costage.protocol.user_api import RemoveOutput, RemoveOutputs, RenameOutput
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
-
-MARKER_GENERATION_BASE = 1 << 63
-"""A removal marker is a tombstone whose generation is this base plus the fields of its `RemovedContent`.
-
-It applies to every replica at every site. The tombstone of a replica does not, since a move leaves one too."""
 
 _MARKERS_PER_SITE = 2
 _BACKGROUND_BATCH_SIZE = 100

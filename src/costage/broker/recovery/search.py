@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
 from costage.broker.recovery.absent_outputs import AbsentOutputs
-from costage.broker.recovery.labels import MARKER_GENERATION_BASE, decode_marker, encode_marker
+from costage.broker.recovery.labels import decode_marker, encode_marker
 from costage.broker.recovery.layouts import HeldBlocks, find_layout, infer_holdings, is_piece_in_layout
 from costage.broker.recovery.names import assign_name, build_output, find_output, list_conflicts, parse_manifest
 from costage.broker.request_guard import RECEIPT_RETENTION
@@ -51,7 +51,7 @@ from costage.model.state import Change
 from costage.model.striping.geometry import Layout
 from costage.model.striping.health import Holding, is_recoverable
 from costage.protocol.block import ConnectionFailedError, PieceKey
-from costage.protocol.block_admin import TOMBSTONE_LIFETIME, CopyFile, CopyReplica, CopyServer, PieceInfo
+from costage.protocol.block_admin import MARKER_GENERATION_BASE, CopyFile, CopyReplica, CopyServer, PieceInfo
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.tls import create_client_context
 from costage.store.catalog import Catalog
@@ -95,6 +95,15 @@ def _index_contents(files: FileTable) -> ContentIndex:
 def _find_archive_files(catalog: Catalog, file_count: int, content_ids: Container[int]) -> list[FileInfo]:
     batches = (range(start, start + _CATALOG_BATCH_SIZE) for start in range(0, file_count, _CATALOG_BATCH_SIZE))
     return [file for batch in batches for file in catalog.get_files(batch) if file.content_id in content_ids]
+
+
+async def _find_expired_markers(content_ids: set[int], admin: ServerAdmin) -> set[int]:
+    """Return those of `content_ids` of which the server has had a removal marker."""
+    found_ids, index = set(), 0
+    while page := await admin.list_expired_markers(index):
+        found_ids.update(content_ids.intersection(page))
+        index += len(page)
+    return found_ids
 
 
 async def _run_concurrently(action: Callable[[_Item], Awaitable[None]], items: Iterable[_Item], limit: int) -> None:
@@ -196,11 +205,14 @@ class PieceSearch:
         if missing_names is MissingNames.ANY and not may_hide_names(state, server_names):
             await _run_concurrently(self._mark_absent_output, self._absent_outputs.list_file_ids(), 1)
         if not server_names and (records := self._list_absent_outputs()):
-            disk_ids = {disk_id for recovery in state.recoveries.values() for disk_id in recovery.disk_ids}
-            names = sorted(self._listed_servers)
-            statuses = await asyncio.gather(*(self._call_server(name, ServerAdmin.get_status) for name in names))
-            replaced_names = {name for name, each in zip(names, statuses, strict=True) if each.disk_id not in disk_ids}
-            await _run_concurrently(partial(self._resolve_absent_output, replaced_names), records, _FILE_CONCURRENCY)
+            find_removals = partial(_find_expired_markers, {pending.content_id for pending in records})
+            removed_ids: set[int] = set()
+
+            async def query_server(name: str) -> None:
+                removed_ids.update(await self._call_server(name, find_removals))
+
+            await _run_concurrently(query_server, self._listed_servers, _SERVER_CONCURRENCY)
+            await _run_concurrently(partial(self._resolve_absent_output, removed_ids), records, _FILE_CONCURRENCY)
 
     def _list_absent_outputs(self) -> list[PendingOutput]:
         return [pending for pending in self._state.pending_outputs.values() if pending.is_absent]
@@ -211,8 +223,8 @@ class PieceSearch:
             self._runner.apply_changes([replace(self._get_pending_output(output), is_absent=True)])
         self._absent_outputs.discard_contents(each.content_id for each in self._initial_files.list_replicas(file_id))
 
-    async def _resolve_absent_output(self, replaced_names: set[str], pending: PendingOutput) -> None:
-        """An output was removed if its markers may have expired, and the disks of a whole replica lack it."""
+    async def _resolve_absent_output(self, removed_ids: set[int], pending: PendingOutput) -> None:
+        """Without evidence of its removal, an output is lost: a disk that has returned old lacks its pieces too."""
         state, file_id = self._state, pending.file_id
         has_blocks = bool(await self._list_stored_replicas(file_id))
         if self._list_pending_servers():
@@ -220,17 +232,8 @@ class PieceSearch:
         if (output := find_output(self._context.namespace, file_id)) and output.content_id in self._pending_ids:
             return
         unsearched_sites = {each.site for name, each in state.servers.items() if name not in self._listed_servers}
-        # A disk that returns old keeps its id. A later removal would have left a marker or a tombstone.
-        has_expired_markers = any(
-            each.lost_since < state.time - TOMBSTONE_LIFETIME for each in state.recoveries.values()
-        )
-        has_original_disks = len(unsearched_sites) < OUTPUT_SITE_COUNT and any(
-            self._initial_layouts[each.layout_id].is_readable(each.content_id, each.size, replaced_names)
-            for each in self._initial_files.list_replicas(file_id)
-            if each.state is ReplicaState.SEALED and each.site not in unsearched_sites
-        )
         if output and not has_blocks:
-            if (has_expired_markers and has_original_disks) or self._get_pending_output(output).may_be_removed:
+            if output.content_id in removed_ids or self._get_pending_output(output).may_be_removed:
                 self._remove_output(output)
             elif not unsearched_sites:
                 self._runner.apply_changes(

@@ -1,0 +1,83 @@
+"""A restore drops a name only with evidence of its removal, and keeps later removals."""
+
+import asyncio
+
+import pytest
+
+import costage
+from costage.model import segments
+from costage.store.registration import register_files
+from costage.testbed import ArchiveFile
+from tests.cluster.test_restore import (
+    apply_faults,
+    erase_control_state,
+    run_admin_command,
+    topology,  # noqa: F401
+    wait_for_state,
+    write_outputs,
+)
+
+
+@pytest.fixture
+def testbed(start_testbed, topology):  # noqa: F811
+    return start_testbed(topology)
+
+
+def run_costage(testbed, *arguments, user=None):
+    return testbed.run_command("east", ["costage", *map(str, arguments)], user=user, timeout=90)
+
+
+def restore_backup(testbed, path):
+    run_admin_command(testbed, "restore", "--force", path)
+    wait_for_state(testbed, lambda state: not state.recoveries)
+
+
+def test_backup_of_an_emptied_state_does_not_replace_the_previous_one(testbed, tmp_path):
+    testbed.archive_files([ArchiveFile("/data/a", 1000)])
+    run_admin_command(testbed, "backup", path := tmp_path / "backup")
+    expected = path.read_bytes()
+    erase_control_state(testbed)
+    testbed.wait_until_ready()
+    result = run_costage(testbed, "admin", "backup", path, user="admin")
+    assert result.returncode and "restore it" in result.stderr and path.read_bytes() == expected
+    restore_backup(testbed, path)
+    run_admin_command(testbed, "backup", path)
+    assert path.read_bytes() != expected
+
+
+def test_restore_keeps_later_removals_and_replacements_of_archive_files(testbed, tmp_path):
+    def read_sizes():
+        return {each.path: len(costage.open(each.path).read()) for each in costage.Client().list_directory("/data")}
+
+    def register_names(config, size, *names):
+        checksum = costage.Client().list_directory("/data")[-1].checksum
+        asyncio.run(register_files(config, [segments.ArchiveFile(f"/data/{name}", size, checksum) for name in names]))
+
+    testbed.archive_files(ArchiveFile(f"/data/{name}", 1000) for name in ("kept", "removed", "replaced", "both"))
+    testbed.run_function("east", read_sizes)
+    # Only the last size of `replaced` matches the tape.
+    testbed.run_function("east", register_names, testbed.config, 500, "replaced")
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    for size in (2000, 1000):
+        testbed.run_function("east", register_names, testbed.config, size, "both", "later", "replaced")
+    for name in ("removed", "both"):
+        run_admin_command(testbed, "catalog", "remove", f"/data/{name}")
+    for _ in range(2):
+        restore_backup(testbed, tmp_path / "backup")
+        assert "removed" not in run_costage(testbed, "ls", "/data").stdout
+        assert testbed.run_function("west", read_sizes) == {"/data/kept": 1000, "/data/replaced": 1000}
+
+
+def test_lost_output_stays_listed_after_repeated_restores(testbed, tmp_path):
+    testbed.run_function("east", write_outputs, {"results/lost": "lost"})
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    apply_faults(testbed.config.servers, testbed.faults.kill_process, testbed.faults.erase_disk)
+    erase_control_state(testbed)
+    apply_faults(testbed.config.servers, testbed.faults.restart_process)
+    testbed.wait_until_ready()
+    for _ in range(2):
+        restore_backup(testbed, tmp_path / "backup")
+        assert "on no block server" in run_costage(testbed, "cat", "/outputs/demo/results/lost").stderr
+    assert run_costage(testbed, "rm", "/outputs/demo/results/lost").returncode == 0
+    restore_backup(testbed, tmp_path / "backup")
+    assert "lost" not in run_costage(testbed, "ls", "/outputs/demo/results").stdout
