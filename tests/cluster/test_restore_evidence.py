@@ -7,7 +7,7 @@ import pytest
 import costage
 from costage.model import segments
 from costage.store.registration import register_files
-from costage.testbed import ArchiveFile
+from costage.testbed import ArchiveFile, wait_until
 from tests.cluster.test_restore import (
     apply_faults,
     erase_control_state,
@@ -50,7 +50,7 @@ def test_restore_keeps_later_removals_and_replacements_of_archive_files(testbed,
         return {each.path: len(costage.open(each.path).read()) for each in costage.Client().list_directory("/data")}
 
     def register_names(config, size, *names):
-        checksum = costage.Client().list_directory("/data")[-1].checksum
+        checksum = list(costage.Client().list_directory("/data"))[-1].checksum
         asyncio.run(register_files(config, [segments.ArchiveFile(f"/data/{name}", size, checksum) for name in names]))
 
     testbed.archive_files(ArchiveFile(f"/data/{name}", 1000) for name in ("kept", "removed", "replaced", "both"))
@@ -81,3 +81,35 @@ def test_lost_output_stays_listed_after_repeated_restores(testbed, tmp_path):
     assert run_costage(testbed, "rm", "/outputs/demo/results/lost").returncode == 0
     restore_backup(testbed, tmp_path / "backup")
     assert "lost" not in run_costage(testbed, "ls", "/outputs/demo/results").stdout
+
+
+def test_token_of_a_lost_retry_is_invalid_in_the_next_retry(testbed, tmp_path):
+    def submit_job():
+        script = f"cd {tmp_path}; test -e retried; cp $BEARER_TOKEN_FILE copy; mv copy token; sleep 600"
+        options = {"site": "east", "workers": 1, "rate": "1MB/s", "time": "20m", "directory": tmp_path / "source"}
+        job = costage.Client().submit("/data/a", ["sh", "-ec", script], **options)
+        assert job.wait(90).state == "failed"
+        return job.id
+
+    def start_retry():
+        assert run_costage(testbed, "retry", job_id).returncode == 0
+        wait_until((tmp_path / "token").exists, 90)
+        return (tmp_path / "token").replace(tmp_path / "used").read_text().strip()
+
+    def save_output(token):
+        with costage.open(f"/outputs/demo/{job_id}/0/result", "wb", token=token) as file:
+            file.write(b"1")
+
+    (tmp_path / "source").mkdir()
+    testbed.archive_files([ArchiveFile("/data/a", 1000)])
+    job_id = testbed.run_function("east", submit_job)
+    run_admin_command(testbed, "backup", tmp_path / "backup")
+    (tmp_path / "retried").touch()
+    lost_token = start_retry()
+    erase_control_state(testbed)
+    testbed.wait_until_ready()
+    restore_backup(testbed, tmp_path / "backup")
+    token = start_retry()
+    with pytest.raises(costage.AuthenticationError, match="a restore has lost it"):
+        testbed.run_function("west", save_output, lost_token)
+    testbed.run_function("west", save_output, token)

@@ -6,7 +6,7 @@ import pytest
 
 import costage
 from costage.client import counters
-from costage.testbed import wait_until
+from costage.testbed import ArchiveFile, wait_until
 from tests.known_bugs.support import (
     DATASET,
     TIMEOUT,
@@ -15,6 +15,7 @@ from tests.known_bugs.support import (
     mark_known_bug,
     run_costage,
     run_script,
+    save_output,
 )
 from tests.programs import pause_processes
 
@@ -73,3 +74,23 @@ def test_reservation_does_not_complete_after_a_worker_has_reached_no_agent(testb
         (tmp_path / "failed").touch()
         state = holder.wait_for_result()
     check_promise(state != "completed", "the reservation completes, although its worker's read failed")
+
+
+@mark_known_bug("R9-7")
+def test_job_on_outputs_after_the_backup_can_be_repeated_under_its_name(testbed, tmp_path):
+    def run_job():
+        options = {"name": "merge", "site": "east", "workers": 1, "rate": "1MB/s", "directory": tmp_path / "source"}
+        try:
+            return costage.Client().submit("/outputs/demo/input", ["true"], **options).wait(TIMEOUT).id
+        except costage.ConflictError as error:
+            assert "the restored backup lacks" in str(error)
+            return None
+
+    (tmp_path / "source").mkdir()
+    run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
+    testbed.archive_files([ArchiveFile("/data/later", 1000)])  # The search gives its file id to the output.
+    save_output(testbed, "/outputs/demo/input", b"1")
+    job_id = testbed.run_function("east", run_job)
+    assert job_id
+    run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
+    check_promise(testbed.run_function("east", run_job) == job_id, "the repetition is refused")

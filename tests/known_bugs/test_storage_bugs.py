@@ -2,12 +2,7 @@
 
 from unittest import mock
 
-from msgspec.structs import replace
-
-from costage.model.identity import Identity
-from costage.model.jobs import JobState
-from costage.protocol.block import DiskFullError
-from costage.protocol.job_api import RetryJob
+from costage.protocol.block import DiskFullError, PieceKey
 from tests.known_bugs.support import check_promise, mark_known_bug
 from tests.unit.scheduler.conftest import create_model  # noqa: F401
 from tests.unit.test_broker_storage import PATH
@@ -32,13 +27,11 @@ async def test_open_replaced_outputs_may_exceed_a_quarter_of_a_site(monkeypatch)
     check_promise(not await agent.list_deleted_ids(), "an open version is deleted, although the site has space")
 
 
-@mark_known_bug("R9-5")
-def test_retry_after_the_loss_of_all_state_repeats_no_attempt_number(create_model):  # noqa: F811
-    model, identity = create_model({"a": 1}), Identity("demo")
-    model.run_job("/data/a")
-    saved_status, attempts = replace(model.state.job_statuses[1], state=JobState.FAILED, finished_tasks=b""), set()
-    for recovered_at in (0.0, model.now):
-        model.core.context.apply(saved_status)
-        model.state.recovered_at = recovered_at
-        attempts.add(model.call(RetryJob("1"), identity).attempt)
-    check_promise(len(attempts) == 2, "the token of the lost attempt is valid again")
+@mark_known_bug("D10")
+def test_lost_output_that_has_moved_since_the_backup_stays_listed(cluster):  # noqa: F811
+    output = cluster.save_output("first")
+    backup, replica = cluster.create_backup(), cluster.state.files.list_replicas(output.file_id)[0]
+    cluster.disks.clear()
+    cluster.disks[f"{replica.site}-0"].tombstones.add(PieceKey(replica.content_id, replica.generation))
+    cluster.restore_backup(backup)
+    check_promise(PATH in cluster.state.outputs, "the tombstone of a move counts as a removal")

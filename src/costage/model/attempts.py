@@ -11,6 +11,7 @@ def is_attempt_running(state: ClusterState, identity: Identity) -> bool:
     return (
         status is not None
         and (status.attempt, status.state) == (identity.attempt, JobState.RUNNING)
+        and identity.retry_id in (None, status.retry_id)
         and state.jobs[status.job_id].user == identity.user
     )
 
@@ -25,6 +26,8 @@ def require_running_attempt(state: ClusterState, identity: Identity) -> None:
         raise AuthenticationError(f"{ending} with the job")
     if status.attempt != identity.attempt:
         raise ReservationRevokedError(f"{ending}: the job was queued again as attempt {status.attempt}")
+    if identity.retry_id not in (None, status.retry_id):
+        raise AuthenticationError(f"{ending}: a restore has lost it, and the job was retried")
     if status.state is JobState.REVOKED:
         raise ReservationRevokedError(f"job {identity.job_id} is revoked: {status.reason}")
     raise AuthenticationError(f"{ending}: the job is {status.state}")

@@ -65,6 +65,8 @@ class Identity(msgspec.Struct, frozen=True):
     groups: tuple[str, ...] = ()
     shared_paths: tuple[str, ...] = ()
     """What other users share with the caller. It comes from the control state, never from a token."""
+    retry_id: str | None = None
+    """Tells apart two attempts that got the same number, before and after a restore. None in an older token."""
 
     def list_grantees(self) -> list[str]:
         return [format_grantee("user", self.user), *(format_grantee("group", name) for name in self.groups)]

@@ -84,6 +84,8 @@ class TokenIssuer:
             claims["wlcg.groups"] = identity.groups
         if identity.job_id is not None:
             claims |= {"costage_attempt": identity.attempt, "costage_scope_exp": scopes_expire_at}
+        if identity.retry_id is not None:
+            claims["costage_retry"] = identity.retry_id
         if reservation:
             claims["costage_reservation"] = msgspec.to_builtins(reservation)
         return jwt.encode(claims, self._key, algorithm="ES256")
@@ -186,7 +188,8 @@ class TokenVerifier:
             if scope.startswith("storage.") and not scope.partition(":")[2].startswith("/"):
                 raise AuthenticationError(f"invalid token: the scope {scope!r} has no absolute path")
         identity = Identity(user, tuple(claims.scope.split()), *privileges)
-        return msgspec.structs.replace(identity, groups=claims.groups), claims
+        retry_id = None if identity.job_id is None else payload.get("costage_retry")
+        return msgspec.structs.replace(identity, groups=claims.groups, retry_id=retry_id), claims
 
 
 def get_token_expiry(verified_token: str) -> float:

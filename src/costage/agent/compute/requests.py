@@ -163,7 +163,8 @@ class SiteJobRequests:
             raise UsageError(f"job {job.job_id} is not a running reservation")
         # Only the access to the dataset may outlive the caller's token. A job's token can end at any time.
         scopes_expire_at = get_token_expiry(current_token.get()) if identity.job_id is None else 0.0
-        return self._runner.issue_job_token(job, plan.attempt, scopes_expire_at)
+        retry_id = self._state.job_statuses[job.job_id].retry_id
+        return self._runner.issue_job_token(job, plan.attempt, retry_id, scopes_expire_at)
 
     async def _read_logs(self, identity: Identity, request: ReadLogs) -> Logs:
         deadline = compute_poll_deadline(request.wait_seconds)

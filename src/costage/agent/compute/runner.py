@@ -150,9 +150,11 @@ class JobRunner:
                     _logger.warning("cannot renew the lease: %s", error, extra={"job_id": attempt.job_id})
             await asyncio.sleep(REPORT_INTERVAL)
 
-    def issue_job_token(self, job: Job, attempt: int, scopes_expire_at: float | None = None) -> str:
+    def issue_job_token(
+        self, job: Job, attempt: int, retry_id: str | None, scopes_expire_at: float | None = None
+    ) -> str:
         """The token outlasts the time limit, because an HTTP client reads it only once."""
-        identity = Identity(job.user, job.scopes, job.job_id, attempt=attempt)
+        identity = Identity(job.user, job.scopes, job.job_id, attempt=attempt, retry_id=retry_id)
         # With it, a process that reaches no agent can still tell that it is starved.
         reservation = msgspec.structs.replace(self.reservations.build_reservation(job), version=0, notices=())
         return self._issuer.issue_token(identity, job.time_limit + DEFAULT_LIFETIME, scopes_expire_at, reservation)
@@ -369,7 +371,7 @@ class JobRunner:
             shares = [share for share in shares if share.index in ready_indexes][: job.worker_count]
         locations = self._locate_paths(Identity(job.user, job.scopes, job.job_id), list_first_paths(shares), self.site)
         account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
-        token = self.issue_job_token(job, attempt.attempt)
+        token = self.issue_job_token(job, attempt.attempt, attempt.retry_id)
         await asyncio.to_thread(directories.create_job_directory, directory, launch, locations, token, account)
         earlier_directories = (self.get_directory(job, number) for number in reversed(range(attempt.attempt)))
         await asyncio.to_thread(directories.inherit_write_records, directory, earlier_directories)
@@ -399,7 +401,7 @@ class JobRunner:
             for job_id, attempt in list(self._active.items()):
                 directory = self.get_directory(attempt, attempt.attempt)
                 if directory.handle_path.exists() and (job := self._follower.state.jobs.get(job_id)):
-                    token = self.issue_job_token(job, attempt.attempt)
+                    token = self.issue_job_token(job, attempt.attempt, attempt.retry_id)
                     await asyncio.to_thread(directories.write_token, directory, token)
             paths = await asyncio.to_thread(lambda: set(self._root.glob("*-*-*")))
             paths -= {self.get_directory(attempt, attempt.attempt).path for attempt in self._active.values()}
