@@ -9,7 +9,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
 | K9, K3, T8-8 | Tasks or `{file}` runs overwrite a local result that [looks like no result](bug-k9-local-writes.md): it is in a cache or a temporary directory, is hidden or outside the submit directory and written under a lock, was read before the next run or, if it is hidden or outside and named as a scratch file, the next task, or is written by a daemon such as `sshd`. The job completes. | `test_tasks_do_not_overwrite_a_result_in_a_cache_directory` |
-| D10 | All control state and both replicas of an output are lost, one by a rollback, and the backup is over 7 days old. The output [counts as removed](bug-restore-removes-lost-output.md), so datasets shrink. | |
+| D10 | All control state and both replicas of an output are lost, and a surviving disk has the tombstone of a move since the backup. The output [counts as removed](bug-restore-removes-lost-output.md), so datasets shrink. | `test_lost_output_that_has_moved_since_the_backup_stays_listed` |
 
 ## Wrong answers
 
@@ -27,7 +27,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | T15-1 | A task appended to an output under release 0.1, and another job or a user has appended since. A retry [adds the task's rows again](bug-t15-1-retry-of-unknown-tasks.md). | `test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer` |
 | R8-6 | A task renames a copied trial result to match `--output`, and touches it or appends to it, and 64 other data files are newer. Every task saves the trial's data. | `test_old_trial_result_is_not_extended_under_another_name` |
 | K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
-| R9-5 | All control state is lost while a retry that the backup lacks runs without its agent, and has saved nothing. The next retry has its number, so both save. | `test_retry_after_the_loss_of_all_state_repeats_no_attempt_number` |
 
 ## Failures and hangs
 
@@ -53,10 +52,9 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | clients 10 | `rm -r JOB/*` of an unfinished job on the mount gets only aliases, and is refused; `rm -r JOB` works. | `test_wildcard_removes_the_files_of_a_failed_job` |
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
-| R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. Reproduced. | |
+| R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. | `test_job_on_outputs_after_the_backup_can_be_repeated_under_its_name` |
 | T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](bug-t12-6-saves-take-reserved-space.md), and it fails. | `test_other_users_take_no_reserved_output_space` |
 | late start | A job is cancelled, also by a ban, while its site's agent is down. Its workers hear only from that agent, so their commands go on, and assigned tasks and `{file}` runs start until the lease expires, within `server_lost_timeout`. They can write local files, but no output. | `test_no_command_starts_after_a_cancellation_while_the_agent_is_down` |
-| R9-6 | A job is excluded with `rm -r` after the backup. It refuses globs again after the restore. | |
 
 ## Other promises
 
@@ -72,7 +70,6 @@ None has a test yet.
 Models found these by reading, or saw them once. None has been tried.
 
 - On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
-- `admin backup` succeeds on a newly emptied state, and could replace a good file. A restore undoes a later `catalog remove`.
 - `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` failed once, and its output is lost. It then passed over 60 times under load.
 
 ## Checks
@@ -82,8 +79,6 @@ Many fixes have a regression test that was never seen to fail, or no second run 
 
 A model reviewed the checks that had been loosened. Each of these can hide a bug:
 
-- A history's load ends on time, so postponed faults may run without load.
-- A restore under load excuses a lost lease, a missed deadline or a digest job's failure, like any fault. Two of the five such histories found bugs, since fixed.
 - K62: `measure_reads` repeats the reads that had a failover, up to 80% of them, and counts none of their bytes.
 
 The disk audit's wait for leases (K58) and the changes to the planted defects (K61) are justified.
