@@ -14,7 +14,9 @@ from costage.store.segment_store import fetch_segment
 
 
 async def load_segment(peers: PeerClient, segment_id: str) -> Segment:
-    return await asyncio.to_thread(decode_value, await fetch_segment(peers, segment_id), Segment)
+    data = await fetch_segment(peers, segment_id)
+    segment: Segment = await asyncio.to_thread(decode_value, data, Segment)
+    return segment
 
 
 async def _find_common_paths(

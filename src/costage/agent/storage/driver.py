@@ -31,6 +31,7 @@ def _send_request(admin: ServerAdmin, request: block_admin.ManagementRequest) ->
             return admin.list_inventory(request.after_key)
         case (
             block_admin.ListTombstones()
+            | block_admin.ListExpiredMarkers()
             | block_admin.WriteLabels()
             | block_admin.ReadLabels()
             | block_admin.FetchPiece()
