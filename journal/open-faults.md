@@ -76,6 +76,7 @@ Models found these by reading, or saw them once. None has been tried.
 
 [Promise coverage](promise-coverage.md) lists what was checked. The [latest long history](history-on-one-machine.md) was not clean.
 Many fixes have a regression test that was never seen to fail, or no second run of the case that showed the bug.
+A `flock` case of `test_tasks_may_share_a_directory` failed once, for an unknown cause. Over 5,000 further runs passed, also under load and with random delays.
 
 A model reviewed the checks that had been loosened. Each of these can hide a bug:
 
