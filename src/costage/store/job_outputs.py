@@ -24,6 +24,7 @@ _CACHED_JOB_COUNT = 1024
 _SAMPLED_OUTPUT_COUNT = 100
 """Bounds the scan of a directory that a user has named with a number."""
 _ALL_TASK_INDEXES = range(10**9)
+_LOST_RECORD_REASON = "a recovery lost the record of job {}, which may not have completed"
 
 
 def find_checkpoint_task(state: ClusterState, output: Output) -> tuple[int, int] | None:
@@ -59,8 +60,7 @@ class JobOutputs:
         """Return the unfinished tasks of a job of `user`, its task count, and a description of its progress."""
         if (found := self._find_job(job_id)) is None or found[0].user != user:
             if self._is_record_lost(user, job_id):
-                reason = f"a recovery lost the record of job {job_id}, which may not have completed"
-                return _ALL_TASK_INDEXES, len(_ALL_TASK_INDEXES), reason
+                return _ALL_TASK_INDEXES, len(_ALL_TASK_INDEXES), _LOST_RECORD_REASON.format(job_id)
             return frozenset(), 0, ""
         if found[0].spec.kind is JobKind.COMPUTE and not found[0].file_ids and found[1].state is not JobState.COMPLETED:
             return (
@@ -108,7 +108,10 @@ class JobOutputs:
         if (result := self.find_partial_result(output.path)) or not (output.is_job_result and output.job_id):
             return result
         unfinished_indexes, _, reason = self._get_progress(output.owner, output.job_id)
-        if not unfinished_indexes:
+        # Only a job without a record has no `reason`.
+        if not reason and output.saved_at > self._state.time - JOB_HISTORY_RETENTION:
+            reason = _LOST_RECORD_REASON.format(output.job_id)
+        elif not unfinished_indexes:
             return None
         reason += f"; it has saved {output.path}"
         return PartialResult(posixpath.dirname(output.path), reason, output.job_id, is_outside_job_directory=True)

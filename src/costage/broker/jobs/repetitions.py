@@ -29,7 +29,8 @@ def check_repetition(context: BrokerContext, identity: Identity, spec: JobSpec, 
     with contextlib.suppress(PathNotFoundError):
         old_ids = {*job.file_ids, *(file.file_id for file in job.excluded_files)}
         file_ids = old_ids and set(resolve_files(context.namespace, identity, spec).columns.rows["file_id"].tolist())
-        if file_ids != old_ids and status.has_lost_inputs:
+        # A restore may have given the same ids to other files.
+        if status.has_lost_inputs:
             raise ConflictError(f"{conflict} input files that the restored backup lacks: use another name")
         if file_ids != old_ids:
             new_count, lost_count = len(file_ids - old_ids), len(old_ids - file_ids)
