@@ -25,6 +25,7 @@ documents, all others are unchecked for this release, except by the test suite.
 | P2, P15 to P19, P21, P23, P25, P27, P28, P36, P85, P86, P88 | b57c579 | Three recorded histories with erased sites, drains and restores: 4,138 file operations and 52 jobs; found T10-11. Directed cases found T10-1 to T10-10. |
 | P65, P68 to P70, P72, P77, P92, P101, P102 | b57c579 | About 60 programs on the mount and a local disk, the libraries and the released examples, with and without root, without faults; found T11-1 to T11-14 |
 | P85 to P87, P90, P91, P99, P100, P103 | b57c579 | One run each of key rotation, bans, quotas, a site's removal, configuration changes and `join` archives; found T12-1 to T12-7 |
+| P1, P2, P5, P15 to P19, P25, P27, P46 | 762bfe3 | Three recorded histories with erased and reverted disks and a lost site: 3,072 file requests and 94 jobs; clean. Directed cases found T13-1 to T13-4. |
 
 The first row's promises are those of the three histories together. The histories ran on an overloaded machine.
 
