@@ -247,8 +247,10 @@ class Output(Record, frozen=True):
     """Whose data this version has. Empty if that is only the run that saved it."""
     first_run_index: int = 0
     """Of the runs of a `{file}` command in task `task_index`, the first one whose data this version has."""
-    is_job_result: bool = False
-    """A worker of the compute job `job_id` has given the output its path."""
+    is_job_result: bool | None = None
+    """A worker of the compute job `job_id` has given the output its path. None without a job, or before release 0.3."""
+    inherited_results: tuple[TaskRuns, ...] = ()
+    """One entry for each other job whose possibly partial result this version extends, over all of its attempts."""
 
     @property
     def named_at(self) -> float:

@@ -2,9 +2,11 @@
 
 import functools
 import itertools
+import math
 import posixpath
 from collections.abc import Callable, Collection, Iterator
 from fnmatch import fnmatchcase
+from typing import NamedTuple
 
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.model.paths import (
@@ -17,7 +19,14 @@ from costage.model.patterns import may_select_path
 from costage.model.records import Output, TaskRuns
 from costage.model.segments import JOB_HISTORY_RETENTION, CatalogSegment
 from costage.model.state import Change, ClusterState
-from costage.model.tasks import count_tasks, list_unfinished_tasks
+from costage.model.tasks import (
+    count_tasks,
+    decode_task_set,
+    encode_task_set,
+    list_unfinished_tasks,
+    subtract_task_set,
+    unite_task_sets,
+)
 from costage.protocol.user_api import PartialResult
 
 _CACHED_JOB_COUNT = 1024
@@ -37,6 +46,20 @@ def find_checkpoint_task(state: ClusterState, output: Output) -> tuple[int, int]
     return (status.job_id, output.task_index) if is_earlier else None
 
 
+class _JobSummary(NamedTuple):
+    """The part of a job's record that its outputs need. The whole record is too large to cache."""
+
+    user: str
+    task_count: int
+    excluded_tasks: bytes
+    is_completed: bool
+    ended_at: float
+
+    def find_excluded_task(self, tasks: bytes) -> int | None:
+        counted_tasks = subtract_task_set(tasks, self.excluded_tasks)
+        return min(decode_task_set(subtract_task_set(tasks, counted_tasks)), default=None)
+
+
 class JobOutputs:
     def __init__(
         self,
@@ -49,12 +72,21 @@ class JobOutputs:
         self._find_job = find_job
         # A listing asks about the same job for each of its entries.
         self._get_progress = functools.lru_cache(_CACHED_JOB_COUNT)(self._load_progress)
+        self._get_summary = functools.lru_cache(_CACHED_JOB_COUNT)(self._load_summary)
         state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         may_lack_job = isinstance(new, Output) and new.job_id and new.job_id not in self._state.jobs
         if may_lack_job or isinstance(new or old, JobStatus | CatalogSegment):
             self._get_progress.cache_clear()
+            self._get_summary.cache_clear()
+
+    def _load_summary(self, job_id: int) -> _JobSummary | None:
+        if (found := self._find_job(job_id)) is None:
+            return None
+        job, status = found
+        excluded_tasks, is_completed = encode_task_set(job.excluded_tasks), status.state is JobState.COMPLETED
+        return _JobSummary(job.user, count_tasks(job), excluded_tasks, is_completed, status.ended_at or math.inf)
 
     def _load_progress(self, user: str, job_id: int) -> tuple[Collection[int], int, str]:
         """Return the unfinished tasks of a job of `user`, its task count, and a description of its progress."""
@@ -104,17 +136,59 @@ class JobOutputs:
         is_merge = any(may_select_path(prefix, path) for prefix in prefixes)
         return not is_merge and bool(job.file_ids or not job.after_ids or status.state.is_final)
 
+    def _list_results(self, output: Output) -> tuple[TaskRuns, ...]:
+        """Return the jobs whose result `output` is a part of, each with its tasks that have data in it."""
+        if not output.job_id or output.is_job_result is False:
+            return output.inherited_results
+        summary = self._get_summary(output.job_id)
+        task_count = summary.task_count if summary else 0
+        # An older record does not say who has renamed the output, but no worker can after the end of its job.
+        if output.is_job_result is None and not (summary and task_count and output.renamed_at <= summary.ended_at):
+            return output.inherited_results
+        task_sets = [run.tasks for run in output.task_runs if run.job_id == output.job_id]
+        if not output.task_runs and output.task_index is not None and output.task_index in range(task_count):
+            task_sets = [encode_task_set([output.task_index])]
+        tasks = functools.reduce(unite_task_sets, task_sets, b"") if output.size else b""
+        return (*output.inherited_results, TaskRuns(output.job_id, output.attempt, tasks, output.saved_at))
+
+    def _describe_partial_result(self, run: TaskRuns, user: str | None) -> str:
+        """Return why the data of `run` is no whole result, or "". Its job belongs to `user`, if that is known."""
+        summary = self._get_summary(run.job_id)
+        if summary is None or user not in (None, summary.user):
+            is_lost = run.saved_at > self._state.time - JOB_HISTORY_RETENTION
+            return _LOST_RECORD_REASON.format(run.job_id) if is_lost else ""
+        if not summary.is_completed:
+            unfinished_indexes, _, reason = self._get_progress(summary.user, run.job_id)
+            if unfinished_indexes:
+                return reason
+        index = summary.find_excluded_task(run.tasks)
+        return "" if index is None else f"task {index} of job {run.job_id} is excluded"
+
+    def derive_inherited_results(self, base: Output, writer_job_id: int | None) -> tuple[TaskRuns, ...]:
+        """Return the `inherited_results` of an append to `base`, or of an update of it."""
+        runs = (run for run in self._list_results(base) if run.job_id != writer_job_id) if base.size else ()
+        return tuple(run for run in runs if self._may_be_partial(run))
+
+    def _may_be_partial(self, run: TaskRuns) -> bool:
+        # Until its job has completed, a finished task can become unfinished again.
+        summary = self._get_summary(run.job_id)
+        return bool((summary and not summary.is_completed) or self._describe_partial_result(run, None))
+
     def find_output_partial_result(self, output: Output) -> PartialResult | None:
-        if (result := self.find_partial_result(output.path)) or not (output.is_job_result and output.job_id):
+        if result := self.find_partial_result(output.path):
             return result
-        unfinished_indexes, _, reason = self._get_progress(output.owner, output.job_id)
-        # Only a job without a record has no `reason`.
-        if not reason and output.saved_at > self._state.time - JOB_HISTORY_RETENTION:
-            reason = _LOST_RECORD_REASON.format(output.job_id)
-        elif not unfinished_indexes:
+        reasons = {
+            run.job_id: reason
+            for run in self._list_results(output)
+            if (reason := self._describe_partial_result(run, output.owner if run.job_id == output.job_id else None))
+        }
+        if not reasons:
             return None
-        reason += f"; it has saved {output.path}"
-        return PartialResult(posixpath.dirname(output.path), reason, output.job_id, is_outside_job_directory=True)
+        job_id = min(reasons)
+        reason = f"{reasons[job_id]}; it has saved {output.path}"
+        # A job may select its own partial result, but not that of another one in the same file.
+        job_id = job_id if len(reasons) == 1 else 0
+        return PartialResult(posixpath.dirname(output.path), reason, job_id, is_outside_job_directory=True)
 
     def find_partial_result(self, path: str) -> PartialResult | None:
         user, _, name = path.removeprefix(f"{OUTPUT_ROOT}/").partition("/")

@@ -25,7 +25,7 @@ from costage.model.identity import Identity
 from costage.model.jobs import JobState
 from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, check_glob_match, is_output_path, is_within, normalize_path
 from costage.model.patterns import list_job_searches, may_select_path
-from costage.model.records import FileInfo, Output, ReplicaState
+from costage.model.records import FileInfo, Output, ReplicaState, TaskRuns
 from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
 from costage.model.state import Change, ClusterState
 from costage.protocol.user_api import (
@@ -425,6 +425,9 @@ class Namespace:
         if not files:
             raise UsageError("the dataset is empty")
         return [_convert_to_info(files[path]) for path in sorted(files)]
+
+    def derive_inherited_results(self, base: Output, writer_job_id: int | None) -> tuple[TaskRuns, ...]:
+        return self._job_outputs.derive_inherited_results(base, writer_job_id)
 
     def _require_finished_job(self, output: Output, pattern: str, identity: Identity | None) -> None:
         if partial_result := self._job_outputs.find_output_partial_result(output):

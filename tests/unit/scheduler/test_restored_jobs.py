@@ -64,7 +64,7 @@ def test_name_of_a_job_whose_file_ids_may_be_reused_is_refused(model, states):
 @pytest.mark.parametrize("has_expired", [False, True])
 def test_output_outside_the_directory_of_a_job_without_a_record_is_a_partial_result(has_expired):
     (state := ClusterState()).time = 2.0 + has_expired * JOB_HISTORY_RETENTION
-    output = mock.Mock(Output, path="/outputs/demo/skims/0", owner="demo", job_id=1, is_job_result=True, saved_at=1.0)
+    output = Output("/outputs/demo/skims/0", 1, 100, 1, "", owner="demo", job_id=1, is_job_result=True, saved_at=1.0)
     result = JobOutputs(state, lambda job_id: None, lambda path: iter(())).find_output_partial_result(output)
     assert result is None if has_expired else result and "lost the record of job 1" in result.reason
 

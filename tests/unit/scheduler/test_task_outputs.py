@@ -6,7 +6,7 @@ from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from costage.broker.storage.shared_files import MAX_APPENDED_PATH_COUNT
 from costage.client import jobs
@@ -20,7 +20,7 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.jobs import TASKS_LOST_CODE, JobKind, JobState, Notice, NoticeKind, RevokePolicy
-from costage.model.records import ReplicaState, UserPolicy
+from costage.model.records import Output, ReplicaState, UserPolicy
 from costage.model.tasks import encode_task_set, find_counted_attempts
 from costage.protocol.admin_api import SetUserPolicy
 from costage.protocol.job_api import CancelJob, RetryJob
@@ -530,3 +530,78 @@ def test_task_that_appends_no_bytes_shares_the_file(model, failed_index):
     attempt.save_file("1/rows", overwrite=True, task_index=1, expected_content_id=base.content_id)
     attempt.retry_tasks(failed_index)
     assert (list_names(model), model.get_job(1).completed_task_count) == (["earlier-attempts/1/0/rows"], 0)
+
+
+def select_skims(model, identity=None):
+    return [file.path for file in model.core.context.namespace.resolve_dataset([f"{ROOT}/skims/*"], identity)]
+
+
+def append_to_output(attempt, name, task_index=None):
+    base = attempt.model.core.context.namespace.get_output(f"{ROOT}/{name}")
+    fields = {"size": base.size + 100, "task_index": task_index, "expected_content_id": base.content_id}
+    return attempt.save_file(name, overwrite=True, **fields)
+
+
+def append_as_other_writer(attempt, name, writer_kind):
+    """Append as the user, or as a task of a new job that then completes."""
+    model, writer = attempt.model, call_as_user(attempt)
+    if writer_kind == "user":
+        return append_to_output(writer, name)
+    job_id = model.submit("/data/a", worker_count=1, runtime=10)
+    model.wait_for_state(job_id, "running")
+    writer.identity = Identity("demo", job_id=job_id)
+    output = append_to_output(writer, name, 0)
+    model.wait_for_state(job_id, "completed")
+    return output
+
+
+@pytest.mark.parametrize("writer_kind", [None, "user", "job"])
+def test_output_of_an_excluded_task_outside_the_job_directory_refuses_a_selection(model, writer_kind):
+    attempt, namespace = Attempt(model), model.core.context.namespace
+    outputs = [attempt.save_file(f"skims/{index}", task_index=index) for index in range(2)]
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,), overwriting_tasks=b"")
+    model.call(RetryJob("1", exclude=(namespace.resolve_dataset(["/data/a"])[1].path,)), USER)
+    model.wait_for_state(1, "completed")
+    if writer_kind:
+        append_as_other_writer(attempt, "skims/1", writer_kind)
+    with pytest.raises(ConflictError, match=r"task 1 of job 1 is excluded.*skims/1"):
+        select_skims(model)
+    call_as_user(attempt).call(RemoveOutput(outputs[1].path))
+    assert select_skims(model) == [outputs[0].path]
+
+
+@pytest.mark.parametrize("writer_kind", ["user", "job"])
+@pytest.mark.parametrize("resolution", ["rename", "replace", "complete"])
+def test_append_by_another_writer_keeps_a_partial_result_refused(model, writer_kind, resolution):
+    attempt, name = Attempt(model), "skims/rows"
+    attempt.save_file(name, task_index=0)
+    for _ in range(2):
+        output = append_as_other_writer(attempt, name, writer_kind)
+        with pytest.raises(ConflictError, match="job 1 is running"):
+            select_skims(model)
+        assert select_skims(model, attempt.identity) == [output.path]
+    if resolution == "rename":
+        name = "skims/accepted"
+        call_as_user(attempt).call(RenameOutput(output.path, f"{ROOT}/{name}", False))
+    elif resolution == "replace":
+        call_as_user(attempt).save_file(name, overwrite=True)
+    else:
+        attempt.report_state(JobState.COMPLETED)
+    assert select_skims(model) == [f"{ROOT}/{name}"]
+    assert append_as_other_writer(attempt, name, writer_kind).inherited_results == ()
+    assert select_skims(model) == [f"{ROOT}/{name}"]
+
+
+@pytest.mark.parametrize("absent_fields", [["is_job_result"], ["is_job_result", "renamed_at", "task_index"]])
+def test_output_of_an_earlier_release_outside_the_job_directory_refuses_a_selection(model, absent_fields):
+    output = (attempt := Attempt(model)).save_file("skims/a", task_index=0)
+    fields = {name: value for name, value in asdict(output).items() if name not in absent_fields}
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    model.core.context.apply(Output(**fields | {"renamed_at": model.now + 1}))
+    assert select_skims(model) == [output.path]
+    model.core.context.apply(Output(**fields))
+    with pytest.raises(ConflictError, match="job 1 is failed"):
+        select_skims(model)
+    call_as_user(attempt).call(RenameOutput(output.path, f"{ROOT}/skims/b", False))
+    assert select_skims(model) == [f"{ROOT}/skims/b"]

@@ -297,7 +297,8 @@ class UploadManager:
                 replaced and self._names.has_other_tasks_data(identity, request.spec.task_index, replaced)
             ),
             task_runs=derive_task_runs(context, output, base) if base else (),
-            is_job_result=job is not None and job.spec.kind is JobKind.COMPUTE,
+            is_job_result=job.spec.kind is JobKind.COMPUTE if job else None,
+            inherited_results=context.namespace.derive_inherited_results(base, output.job_id) if base else (),
             first_run_index=find_first_run(identity, request.spec.task_index, request.spec.run_index, base),
         )
         if replaced and replaced.size and not output.size:
