@@ -5,7 +5,7 @@
 **Cause.** Only the path told which job an output belonged to.
 
 **Fix.** An output records that a compute job named it, and counts as partial until that job completes. A user's rename ends that. Older outputs lack the
-mark, since a user may have renamed them.
+mark, and are [judged by their times](bug-t15-4-partial-results-of-earlier-releases.md).
 
 A model that tested this found shell patterns that meet no refused listing and no alias, such as `skims/*/a` (R8-7). The mount therefore refuses such a
 file for 30 s to a process that has listed a directory above it, and to its descendants. A first open after that time, or after `find | xargs`, succeeds.

@@ -8,6 +8,7 @@ from tests.known_bugs.support import (
     archive_dataset,
     build_append_command,
     check_promise,
+    check_retried_appends,
     mark_known_bug,
     read_output,
     run_costage,
@@ -31,6 +32,17 @@ def test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads(testbed, 
     run_costage(testbed, "retry", job_id)
     status, (content, _) = wait_for_job(testbed, job_id), read_output(testbed, "/outputs/demo/own")
     check_promise(status.state != "completed" or content == b"0", f"completed with the rows {content!r}")
+
+
+@mark_known_bug("T13-4")
+def test_retry_keeps_the_shared_rows_of_tasks_that_resume_from_checkpoints(testbed, tmp_path):
+    path, checkpoint_path = "/outputs/demo/resumed/rows", "/outputs/demo/resumed/checkpoint-{index}"
+    script = f"if ! costage cat {checkpoint_path}; then {build_append_command(tmp_path)} {path}"
+    script += f"; echo | costage put - {checkpoint_path}; fi; test {{index}} = 0 -o -e repaired"
+    status = run_script(testbed, script, tmp_path, files_per_task=1)
+    assert (status.state, sorted(read_output(testbed, path)[0])) == ("failed", list(b"01"))
+    (tmp_path / "repaired").touch()
+    check_retried_appends(testbed, status.id, path)
 
 
 @mark_known_bug("R8-7")
