@@ -1,12 +1,8 @@
-"""A restore drops a name only with evidence of its removal, and keeps later removals."""
-
-import asyncio
+"""Backups, lost outputs and job tokens after the loss of all control state."""
 
 import pytest
 
 import costage
-from costage.model import segments
-from costage.store.registration import register_files
 from costage.testbed import ArchiveFile, wait_until
 from tests.cluster.test_restore import (
     apply_faults,
@@ -43,29 +39,6 @@ def test_backup_of_an_emptied_state_does_not_replace_the_previous_one(testbed, t
     restore_backup(testbed, path)
     run_admin_command(testbed, "backup", path)
     assert path.read_bytes() != expected
-
-
-def test_restore_keeps_later_removals_and_replacements_of_archive_files(testbed, tmp_path):
-    def read_sizes():
-        return {each.path: len(costage.open(each.path).read()) for each in costage.Client().list_directory("/data")}
-
-    def register_names(config, size, *names):
-        checksum = list(costage.Client().list_directory("/data"))[-1].checksum
-        asyncio.run(register_files(config, [segments.ArchiveFile(f"/data/{name}", size, checksum) for name in names]))
-
-    testbed.archive_files(ArchiveFile(f"/data/{name}", 1000) for name in ("kept", "removed", "replaced", "both"))
-    testbed.run_function("east", read_sizes)
-    # Only the last size of `replaced` matches the tape.
-    testbed.run_function("east", register_names, testbed.config, 500, "replaced")
-    run_admin_command(testbed, "backup", tmp_path / "backup")
-    for size in (2000, 1000):
-        testbed.run_function("east", register_names, testbed.config, size, "both", "later", "replaced")
-    for name in ("removed", "both"):
-        run_admin_command(testbed, "catalog", "remove", f"/data/{name}")
-    for _ in range(2):
-        restore_backup(testbed, tmp_path / "backup")
-        assert "removed" not in run_costage(testbed, "ls", "/data").stdout
-        assert testbed.run_function("west", read_sizes) == {"/data/kept": 1000, "/data/replaced": 1000}
 
 
 def test_lost_output_stays_listed_after_repeated_restores(testbed, tmp_path):

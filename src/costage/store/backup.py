@@ -28,7 +28,6 @@ from costage.store.etcd import DEFAULT_TIMEOUT, CompactedError, EtcdClient, buil
 from costage.store.log_writer import LEASE_DURATION, LogWriter
 from costage.store.peers import TRANSFER_TIMEOUT, PeerClient, connect_peers
 from costage.store.registration import ProgressCallback, wait_for_catalogs
-from costage.store.restored_catalog import keep_catalog_removals, load_segment
 from costage.store.restored_outputs import keep_present_outputs
 from costage.store.restored_settings import keep_present_settings
 from costage.store.segment_store import compute_segment_id, fetch_segment
@@ -174,12 +173,17 @@ def _replace_exclusions(restored: ClusterState, present: ClusterState) -> None:
             restored.apply(replace(record, attempt=status.attempt))
 
 
+async def _load_segment(peers: PeerClient, segment_id: str) -> Segment:
+    segment: Segment = await asyncio.to_thread(decode_value, await fetch_segment(peers, segment_id), Segment)
+    return segment
+
+
 async def load_changed_jobs(peers: PeerClient, restored: ClusterState, present: ClusterState) -> None:
     """Add to `restored` the jobs of its segments that have changed since, as by a retry."""
     job_ids = {job_id for job_id in present.jobs.keys() - restored.jobs.keys() if job_id < restored.next_job_id}
     for record in sorted(restored.segments.values(), key=lambda record: -record.index):
         if job_ids and record.kind is SegmentKind.JOBS:
-            for job, status in (await load_segment(peers, record.segment_id)).jobs:
+            for job, status in (await _load_segment(peers, record.segment_id)).jobs:
                 if job.job_id in job_ids and status != present.job_statuses[job.job_id]:
                     restored.apply(job)
                     restored.apply(status)
@@ -192,7 +196,7 @@ async def _list_archived_lost_ids(peers: PeerClient, restored: ClusterState, pre
     for segment_id, record in present.segments.items() if present.recovered_at > restored.time else ():
         if record.kind is SegmentKind.OUTPUTS and segment_id not in restored.segments:
             with contextlib.suppress(UnavailableError, IntegrityError):
-                segment = await load_segment(peers, segment_id)
+                segment = await _load_segment(peers, segment_id)
                 content_ids += [output.content_id for output in segment.outputs if output.is_lost]
     return content_ids
 
@@ -202,7 +206,7 @@ async def load_later_jobs(peers: PeerClient, restored: ClusterState, present: Cl
     for segment_id, record in present.segments.items():
         if record.kind is SegmentKind.JOBS and segment_id not in restored.segments:
             with contextlib.suppress(UnavailableError, IntegrityError):
-                for job, status in (await load_segment(peers, segment_id)).jobs:
+                for job, status in (await _load_segment(peers, segment_id)).jobs:
                     known = present.job_statuses.get(job.job_id)
                     if known is None or known.attempt < status.attempt:
                         present.apply(job)
@@ -276,7 +280,6 @@ async def _replace_state(
         present = await _read_latest_state(etcd, peers)
         await load_later_jobs(peers, logged.state, present)
         await load_changed_jobs(peers, logged.state, present)
-        await keep_catalog_removals(peers, segments.save_segment, logged.state, present)
         lost_ids = await _list_archived_lost_ids(peers, logged.state, present)
         keep_present_settings(logged.state, present)
         keep_present_reruns(logged.state, present)

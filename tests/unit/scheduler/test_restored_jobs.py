@@ -16,7 +16,7 @@ from costage.model.segments import JOB_HISTORY_RETENTION, CatalogSegment, Segmen
 from costage.model.state import ClusterState
 from costage.model.tasks import encode_task_set, list_unfinished_tasks
 from costage.protocol.job_api import RetryJob
-from costage.store import backup, restored_catalog
+from costage.store import backup
 from costage.store.codec import encode_value
 from costage.store.job_outputs import JobOutputs
 from costage.store.restored_outputs import keep_present_outputs
@@ -100,7 +100,7 @@ async def test_later_job_in_a_segment_stays(states, monkeypatch):
     ):
         present.apply(change)
     monkeypatch.setattr(
-        restored_catalog, "fetch_segment", mock.AsyncMock(return_value=encode_value(Segment(jobs=((job, status),))))
+        backup, "fetch_segment", mock.AsyncMock(return_value=encode_value(Segment(jobs=((job, status),))))
     )
     await backup.load_later_jobs(None, restored, present)
     keep_present_outputs(restored, present)
@@ -168,7 +168,7 @@ async def test_retry_of_a_job_in_a_segment_of_the_backup_ends_its_exclusion(stat
     restored.next_job_id = present.next_job_id
     present.apply(replace(status, attempt=1))
     data = encode_value(Segment(jobs=((job, status),)))
-    monkeypatch.setattr(restored_catalog, "fetch_segment", mock.AsyncMock(return_value=data))
+    monkeypatch.setattr(backup, "fetch_segment", mock.AsyncMock(return_value=data))
     await backup.load_changed_jobs(None, restored, present)
     backup.keep_present_reruns(restored, present)
     assert not restored.discarded_results and restored.job_statuses[1].last_lost_attempt == 1
