@@ -495,3 +495,24 @@ def test_failed_iterator_of_row_groups_saves_no_parquet_file(testbed, path, pref
         return read_output(f"{path}.log"), awkward.from_parquet(f"costage://{path}").x.tolist()
 
     assert testbed.run_function("east", write_files) == (b"", [3, 3])
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_cached_incomplete_output_needs_allow_incomplete(testbed, path, tmp_path, cache):
+    def save_incomplete_output():
+        file = costage.open(path, "wb")
+        file.write(b"part")
+        file.fsync()
+        file.abort()
+
+    def read_cached_output(options):
+        filesystem = fsspec.filesystem(
+            cache, target_protocol="costage", target_options=options, cache_storage=str(tmp_path)
+        )
+        with filesystem.open(path) as file:
+            return file.read()
+
+    testbed.run_function("east", save_incomplete_output)
+    assert testbed.run_function("east", read_cached_output, {"allow_incomplete": True}) == b"part"
+    with pytest.raises(costage.ConflictError):
+        testbed.run_function("east", read_cached_output, {})

@@ -16,6 +16,7 @@ from costage.client.write.close_context import find_calling_frame, find_unwindin
 from costage.client.write.output import OutputFile
 
 _CHUNK_SIZE = 1 << 20
+_INCOMPLETE_DIRECTORY = "costage-allow-incomplete"
 
 
 def _get_target(filesystem: AbstractFileSystem) -> AbstractFileSystem:
@@ -42,6 +43,7 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
         output = _get_target(fs).open(path, binary_mode, autocommit=options.get("autocommit", True))
         self._cache_path, self._process_id = Path(fn), os.getpid()
         self._cache_path.unlink(missing_ok=True)
+        (self._cache_path.parent / _INCOMPLETE_DIRECTORY / self._cache_path.name).unlink(missing_ok=True)
         # Other writers and readers of `path` get the same `fn`.
         local_path = self._cache_path.with_name(secrets.token_hex(8) + "".join(self._cache_path.suffixes))
         with open(local_path, "xb") as local_file:
@@ -149,6 +151,18 @@ def _discard_enclosing_output(file: LocalTempFile, wrapper: object) -> None:
 _commit_many = WholeFileCacheFileSystem.commit_many
 _open_many = WholeFileCacheFileSystem.open_many
 _open_block_cache = CachingFileSystem._open
+_make_cache = CachingFileSystem._mkcache
+
+
+def _create_cache_directory(cache: CachingFileSystem) -> None:
+    """A cache hit checks nothing, so readers with `allow_incomplete` keep their copies in a subdirectory."""
+    filesystem = find_costage_filesystem(cache) if "fs" in object.__getattribute__(cache, "__dict__") else None
+    directory = Path(cache.storage[-1])
+    if filesystem and filesystem._client.session.allow_incomplete and directory.name != _INCOMPLETE_DIRECTORY:
+        cache.storage = [*cache.storage[:-1], str(directory / _INCOMPLETE_DIRECTORY)]
+        cache._metadata._storage = cache.storage
+        cache._metadata.load()
+    _make_cache(cache)
 
 
 def _open_cached_files(cache: WholeFileCacheFileSystem, files: OpenFiles, **options: Any) -> Any:
@@ -182,3 +196,4 @@ LocalTempFile._dealloc_warn = _discard_enclosing_output
 WholeFileCacheFileSystem.open_many = _open_cached_files
 WholeFileCacheFileSystem.commit_many = _commit_files
 CachingFileSystem._open = _open_without_block_cache
+CachingFileSystem._mkcache = _create_cache_directory
