@@ -31,6 +31,7 @@ _ALIASES = {
 CHECKSUM_FIELDS = ("checksum", "adler32", "md5", "sha256")
 CUT_FIELDS, CUT_CAUSE = "cut_fields", "cut_cause"
 """The keys under which a row names the fields that a truncation may have cut, and the sign of that truncation."""
+_CHECKSUM_DIGITS = re.compile(r"[0-9a-fA-F]{7}")
 _RUCIO_FILE_ROW = re.compile(r'"?[\w.-]+:[^,]+,[^,]*,[^,]*,[^,]*,[^,]*')
 
 
@@ -65,8 +66,15 @@ def _parse_header(cells: list[str]) -> dict[str, int] | None:
     return None
 
 
+def _list_header_readings(cells: list[str]) -> list[dict[str, int]]:
+    """Parse `cells` as a header, with and without a label such as `# Columns:`."""
+    unlabelled_cells = [re.split("[:=]", cell)[-1] for cell in cells[:1]] + cells[1:]
+    return list(filter(None, map(_parse_header, (cells, unlabelled_cells))))
+
+
 def _reject_other_header(number: int, cells: list[str], columns: dict[str, int]) -> None:
-    if _parse_header(cells) not in (None, columns):
+    generic_columns = {"checksum" if field in CHECKSUM_FIELDS else field: index for field, index in columns.items()}
+    if (readings := _list_header_readings(cells)) and columns not in readings and generic_columns not in readings:
         raise UsageError(f"line {number}: found a second header with other columns: import each table by itself")
 
 
@@ -89,7 +97,7 @@ def _split_lines(
             if is_row_start and _is_comment(line):
                 cells = _split_line(line, delimiter)
                 # A first value such as a spreadsheet's #N/A also starts with the comment sign.
-                if not certain_comment.match(line.lstrip()) and _has_row_values(cells, min_width):
+                if not certain_comment.match(line.lstrip()) and _may_be_row(cells, min_width, is_table=bool(columns)):
                     raise UsageError(
                         f"line {number}: {line.strip()[:40]!r} may be a comment or a row:"
                         " put a space after the #, or correct or quote the value"
@@ -116,8 +124,14 @@ def _split_lines(
 
 
 def _has_row_values(cells: list[str], min_width: int) -> bool:
-    """Every row has a number or a path, unlike a header or a sentence."""
+    """Return whether `cells` have a number or an absolute path, unlike a header or a sentence."""
     return len(cells) >= min_width and any(re.fullmatch(r"[0-9.]+|/.+", cell.strip()) for cell in cells)
+
+
+def _may_be_row(cells: list[str], min_width: int, *, is_table: bool) -> bool:
+    """In a table, a spreadsheet's error may have replaced every number, and the path may be relative."""
+    has_all_cells = len(cells) >= min_width and any(map(str.strip, cells[1:]))
+    return _has_row_values(cells, min_width) or (is_table and has_all_cells and not _list_header_readings(cells))
 
 
 def _read_table(lines: Iterator[str], header_index: int, header: list[str], delimiter: str) -> NumberedRows:
@@ -127,10 +141,13 @@ def _read_table(lines: Iterator[str], header_index: int, header: list[str], deli
     has_earlier_header = False
     for number, line in enumerate(list(itertools.islice(lines, header_index + 1))[:-1], start=1):
         cells = _split_line(line, delimiter)
-        is_row = _has_row_values(cells, required_width) and "/" in cells[columns["path"]]
+        is_row = _has_row_values(cells, required_width) and (
+            "/" in cells[columns["path"]]
+            or any(_CHECKSUM_DIGITS.search(cells[columns[field]]) for field in columns.keys() & CHECKSUM_FIELDS)
+        )
         if not _is_comment(line) and (is_row or (has_earlier_header and _has_row_values(cells, 2))):
             yield number, UsageError(f"found a row above the header, which is in line {header_index + 1}")
-        has_earlier_header |= _parse_header(cells) is not None
+        has_earlier_header |= bool(_list_header_readings(cells))
     latest_line = ""
     rows = _split_lines((latest_line := line for line in lines), delimiter, required_width, header_index + 2, columns)
     for number, cells in rows:
