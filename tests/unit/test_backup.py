@@ -1,8 +1,10 @@
 import contextlib
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from costage.model.errors import ConflictError
+from costage.model.state import ClusterState
 from costage.store import backup, log
 from costage.store.etcd import CompactedError
 
@@ -27,3 +29,21 @@ async def test_backup_outlasts_a_checkpoint(tmp_path):
 
 async def test_restore_reads_the_state_again_after_a_checkpoint():
     assert (await backup._read_state(None)).sequence == 7
+
+
+@pytest.mark.parametrize(
+    ("emptied_at", "file_count", "recovered_at", "expected_message"),
+    [(20, 0, 30, None), (20, 1, 30, "later state"), (20, 0, 15, "later state"), (5, 0, 30, "restore it")],
+    ids=["emptied state", "imported catalog", "no restore", "before the loss"],
+)
+async def test_backup_after_a_restore_replaces_only_a_backup_of_the_emptied_state(
+    tmp_path, monkeypatch, emptied_at, file_count, recovered_at, expected_message
+):
+    await backup.create_backup(None, path := tmp_path / "backup.zip", print)
+    previous, state = log.load_image(b"image").state, ClusterState()
+    previous.time = previous.emptied_at = emptied_at
+    previous.segments["id"] = Mock(file_count=file_count)
+    state.emptied_at, state.recovered_at = 10, recovered_at
+    monkeypatch.setattr(backup, "decode_value", Mock())
+    with pytest.raises(ConflictError, match=expected_message) if expected_message else contextlib.nullcontext():
+        backup._require_same_history(path, state)

@@ -60,10 +60,16 @@ def _require_same_history(path: Path, state: ClusterState) -> None:
         return
     except OSError as error:
         raise UsageError(f"cannot check whether {path} may be replaced: {error.strerror}") from None
-    if previous.emptied_at != state.emptied_at:
+    if previous.emptied_at < state.emptied_at:
         raise ConflictError(
             f"{path} is a backup of another cluster, or of this one before it lost its state: "
             "restore it, remove it, or name another file"
+        )
+    is_superseded = previous.may_await_restore and previous.time <= state.recovered_at
+    if previous.emptied_at > state.emptied_at and not is_superseded:
+        raise ConflictError(
+            f"{path} is a backup of another cluster, or of a later state that a restore has replaced: "
+            "remove it, or name another file"
         )
 
 
