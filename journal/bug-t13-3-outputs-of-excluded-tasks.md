@@ -12,4 +12,4 @@
 
 **Cost.** The task's logs and checkpoints refuse searches too.
 
-**Limit.** If a task runs again, and does not replace a file that it saved there, the file stays and counts, as a checkpoint does.
+**Limit.** If a task runs again [with all of its files](bug-r16-1-outputs-of-excluded-files.md), and does not replace a file that it saved there, the file stays and counts, as a checkpoint does.

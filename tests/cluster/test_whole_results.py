@@ -658,3 +658,18 @@ def test_outputs_of_an_unfinished_job_outside_its_directory_are_no_selection(tes
         assert (job.retry().wait(TIMEOUT).state, count_selections()) == ("completed", 3)
 
     testbed.run_function("east", run_job)
+
+
+def test_job_lists_the_directory_of_a_failed_jobs_log_that_it_has_appended_to(testbed, tmp_path, mount):
+    def run_jobs():
+        script = ": {files}; directory=$COSTAGE_MOUNT/outputs/demo/shared-log; mkdir -p $directory; cd $directory; "
+        script += "echo started >> run.log; "
+        assert submit_command(script + "false", tmp_path, workers=1).wait(TIMEOUT).reason_code == "worker_failed"
+        status = submit_command(script + "ls; echo ended >> run.log", tmp_path, workers=1).wait(TIMEOUT)
+        assert status.state == "completed", status.reason
+        status = submit_command(script + "cat *.log", tmp_path, workers=1).wait(TIMEOUT)
+        assert status.state == "failed" and "shared-log is incomplete" in status.reason
+        with pytest.raises(OSError):
+            os.listdir(mount / "outputs/demo/shared-log")
+
+    testbed.run_function("east", run_jobs)

@@ -128,6 +128,8 @@ class Job(Record, frozen=True):
     """The tasks whose files are all excluded. They count as finished, and have no outputs."""
     submitted_options: dict[str, str | int | float | None] = msgspec.field(default_factory=dict)
     """The original values of the fields of `spec` that a retry has changed."""
+    reduced_tasks: dict[int, bytes] = msgspec.field(default_factory=dict)
+    """By attempt, the tasks that lost files to an exclusion after it. Their runs up to it may have read those."""
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "file_ids", intern_file_ids(self.file_ids))

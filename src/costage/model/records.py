@@ -250,7 +250,7 @@ class Output(Record, frozen=True):
     is_job_result: bool | None = None
     """A worker of the compute job `job_id` has given the output its path. None without a job, or before release 0.3."""
     inherited_results: tuple[TaskRuns, ...] = ()
-    """One entry for each other job whose possibly partial result this version extends, over all of its attempts."""
+    """The runs of the other jobs whose possibly partial results this version extends."""
 
     @property
     def named_at(self) -> float:

@@ -37,6 +37,8 @@ class PartialResult(msgspec.Struct, frozen=True):
     """The job that is still writing `directory`. It may select its own files."""
     is_outside_job_directory: bool = False
     """`directory` may have unrelated files, so a glob is wrong only if it matches the entry."""
+    writer_job_ids: tuple[int, ...] = ()
+    """With `is_outside_job_directory`, all jobs whose partial results the file has."""
 
     def check_selection(self, root: str, caller_job_id: int | None) -> None:
         """Raise if the entry was found by a search of `root`."""

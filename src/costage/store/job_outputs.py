@@ -46,6 +46,10 @@ def find_checkpoint_task(state: ClusterState, output: Output) -> tuple[int, int]
     return (status.job_id, output.task_index) if is_earlier else None
 
 
+def _find_common_task(first: bytes, second: bytes) -> int | None:
+    return min(decode_task_set(subtract_task_set(first, subtract_task_set(first, second))), default=None)
+
+
 class _JobSummary(NamedTuple):
     """The part of a job's record that its outputs need. The whole record is too large to cache."""
 
@@ -54,10 +58,16 @@ class _JobSummary(NamedTuple):
     excluded_tasks: bytes
     is_completed: bool
     ended_at: float
+    reduced_tasks: dict[int, bytes]
 
-    def find_excluded_task(self, tasks: bytes) -> int | None:
-        counted_tasks = subtract_task_set(tasks, self.excluded_tasks)
-        return min(decode_task_set(subtract_task_set(tasks, counted_tasks)), default=None)
+    def describe_exclusion(self, run: TaskRuns) -> str:
+        """Return why `run` may have saved data of an excluded file, or ""."""
+        if (index := _find_common_task(run.tasks, self.excluded_tasks)) is not None:
+            return f"task {index} of job {run.job_id} is excluded"
+        for attempt, tasks in self.reduced_tasks.items():
+            if run.attempt <= attempt and (index := _find_common_task(run.tasks, tasks)) is not None:
+                return f"task {index} of job {run.job_id} ran before the exclusion of some of its files"
+        return ""
 
 
 class JobOutputs:
@@ -86,7 +96,8 @@ class JobOutputs:
             return None
         job, status = found
         excluded_tasks, is_completed = encode_task_set(job.excluded_tasks), status.state is JobState.COMPLETED
-        return _JobSummary(job.user, count_tasks(job), excluded_tasks, is_completed, status.ended_at or math.inf)
+        ended_at = status.ended_at or math.inf
+        return _JobSummary(job.user, count_tasks(job), excluded_tasks, is_completed, ended_at, job.reduced_tasks)
 
     def _load_progress(self, user: str, job_id: int) -> tuple[Collection[int], int, str]:
         """Return the unfinished tasks of a job of `user`, its task count, and a description of its progress."""
@@ -137,7 +148,7 @@ class JobOutputs:
         return not is_merge and bool(job.file_ids or not job.after_ids or status.state.is_final)
 
     def _list_results(self, output: Output) -> tuple[TaskRuns, ...]:
-        """Return the jobs whose result `output` is a part of, each with its tasks that have data in it."""
+        """Return the attempts of jobs whose result `output` is a part of, each with its tasks that have data in it."""
         if not output.job_id or output.is_job_result is False:
             return output.inherited_results
         summary = self._get_summary(output.job_id)
@@ -145,11 +156,15 @@ class JobOutputs:
         # An older record does not say who has renamed the output, but no worker can after the end of its job.
         if output.is_job_result is None and not (summary and task_count and output.renamed_at <= summary.ended_at):
             return output.inherited_results
-        task_sets = [run.tasks for run in output.task_runs if run.job_id == output.job_id]
-        if not output.task_runs and output.task_index is not None and output.task_index in range(task_count):
-            task_sets = [encode_task_set([output.task_index])]
-        tasks = functools.reduce(unite_task_sets, task_sets, b"") if output.size else b""
-        return (*output.inherited_results, TaskRuns(output.job_id, output.attempt, tasks, output.saved_at))
+        tasks_by_attempt = {output.attempt: b""}
+        for run in output.task_runs if output.size else ():
+            if run.job_id == output.job_id:
+                tasks_by_attempt[run.attempt] = unite_task_sets(tasks_by_attempt.get(run.attempt, b""), run.tasks)
+        index = output.task_index
+        if output.size and not output.task_runs and index is not None and index in range(task_count):
+            tasks_by_attempt[output.attempt] = encode_task_set([index])
+        runs = (TaskRuns(output.job_id, attempt, tasks, output.saved_at) for attempt, tasks in tasks_by_attempt.items())
+        return (*output.inherited_results, *runs)
 
     def _describe_partial_result(self, run: TaskRuns, user: str | None) -> str:
         """Return why the data of `run` is no whole result, or "". Its job belongs to `user`, if that is known."""
@@ -161,8 +176,7 @@ class JobOutputs:
             unfinished_indexes, _, reason = self._get_progress(summary.user, run.job_id)
             if unfinished_indexes:
                 return reason
-        index = summary.find_excluded_task(run.tasks)
-        return "" if index is None else f"task {index} of job {run.job_id} is excluded"
+        return summary.describe_exclusion(run)
 
     def derive_inherited_results(self, base: Output, writer_job_id: int | None) -> tuple[TaskRuns, ...]:
         """Return the `inherited_results` of an append to `base`, or of an update of it."""
@@ -185,10 +199,11 @@ class JobOutputs:
         if not reasons:
             return None
         job_id = min(reasons)
-        reason = f"{reasons[job_id]}; it has saved {output.path}"
+        reason = f"{reasons[job_id]}; it has saved {output.path}, which you may rename or remove"
         # A job may select its own partial result, but not that of another one in the same file.
         job_id = job_id if len(reasons) == 1 else 0
-        return PartialResult(posixpath.dirname(output.path), reason, job_id, is_outside_job_directory=True)
+        directory, job_ids = posixpath.dirname(output.path), tuple(reasons)
+        return PartialResult(directory, reason, job_id, is_outside_job_directory=True, writer_job_ids=job_ids)
 
     def find_partial_result(self, path: str) -> PartialResult | None:
         user, _, name = path.removeprefix(f"{OUTPUT_ROOT}/").partition("/")

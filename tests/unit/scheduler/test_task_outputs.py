@@ -605,3 +605,32 @@ def test_output_of_an_earlier_release_outside_the_job_directory_refuses_a_select
         select_skims(model)
     call_as_user(attempt).call(RenameOutput(output.path, f"{ROOT}/skims/b", False))
     assert select_skims(model) == [f"{ROOT}/skims/b"]
+
+
+@pytest.mark.parametrize("writer_kind", [None, "task", "user", "job"])
+@pytest.mark.parametrize("options", [{"worker_count": 2}, {"files_per_task": 2}], ids=["shares", "tasks"])
+def test_output_from_before_the_exclusion_of_one_file_of_its_task_refuses_a_selection(
+    create_model, options, writer_kind
+):
+    model = create_model({"a": 4})
+    model.submit("/data/a", runtime=1000, **options)
+    attempt = Attempt(model)
+    for name, task_index in (("finished", 0), ("replaced", 1), ("stale", 1)):
+        attempt.save_file(f"skims/{name}", task_index=task_index)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,), finished_tasks=encode_task_set([0]))
+    model.call(RetryJob("1", exclude=("/data/a/0003",)), USER)
+    attempt = Attempt(model)
+    attempt.save_file("skims/replaced", overwrite=True, task_index=1)
+    # A later retry must not refuse what the task has saved after the exclusion.
+    attempt = attempt.retry_tasks(1)
+    if writer_kind:
+        append_to_output(attempt, "skims/stale", 1)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.COMPLETED)
+    if writer_kind in ("user", "job"):
+        append_as_other_writer(attempt, "skims/stale", writer_kind)
+    with pytest.raises(ConflictError, match=r"task 1 of job 1 ran before the exclusion .*skims/stale"):
+        select_skims(model)
+    call_as_user(attempt).call(RemoveOutput(f"{ROOT}/skims/stale"))
+    assert select_skims(model) == [f"{ROOT}/skims/{name}" for name in ("finished", "replaced")]

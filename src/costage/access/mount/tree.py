@@ -156,7 +156,12 @@ class Tree:
             entries += [replace(entry, path=path + entry.path.removeprefix(true_path)) for entry in saved_entries]
         if not (allow_incomplete or refusal):
             # The mount cannot tell where a search began, and one of the user's directory must not enter this one.
-            self._client.check_listing(path.removesuffix(f"/{EARLIER_ATTEMPTS_NAME}"), entries)
+            # A file that this job shares with another unfinished one gets an alias instead.
+            job_id = self._client.session.job_id
+            checked_entries = (
+                each for each in entries if each.partial_result and job_id not in each.partial_result.writer_job_ids
+            )
+            self._client.check_listing(path.removesuffix(f"/{EARLIER_ATTEMPTS_NAME}"), checked_entries)
         self._recall_predictor.record_listing(path, entries)
         children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
         return [self._input_entries.get(entry.path, entry) for entry in children.values()]
@@ -192,7 +197,7 @@ class Tree:
             self._client.check_selection(directory, [entry])
 
     def _add_file_aliases(self, path: str, entries: list[Entry]) -> list[Entry]:
-        """Return an alias for each file of an unfinished job, in a directory whose listing is never refused."""
+        """Return an alias for each file of an unfinished job, which has not refused the listing of `path`."""
         aliases, used_paths = [], {entry.path for entry in entries if ".unfinished" in entry.path}
         for entry in () if self._client.session.allow_incomplete else entries:
             result = entry.partial_result

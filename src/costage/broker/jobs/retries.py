@@ -21,6 +21,7 @@ from costage.model.tasks import (
     list_original_indexes,
     list_unfinished_tasks,
     split_tasks,
+    unite_task_sets,
     update_excluded_tasks,
 )
 from costage.model.units import format_duration
@@ -97,16 +98,16 @@ def _resolve_exclusion(namespace: Namespace, identity: Identity, job: Job, datas
 
 
 def exclude_files(
-    namespace: Namespace, identity: Identity, job: Job, status: JobStatus, dataset: tuple[str, ...]
+    namespace: Namespace, identity: Identity, job: Job, status: JobStatus, dataset: tuple[str, ...], last_attempt: int
 ) -> tuple[Job, JobStatus]:
-    """Remove the files of `dataset` from the job. Every other file stays in its task."""
+    """Remove the files of `dataset` from the job, after its `last_attempt`. Every other file stays in its task."""
     paths, size_table = _resolve_exclusion(namespace, identity, job, dataset), get_file_sizes(namespace, job.file_ids)
     removed_ids = set(job.file_ids) - size_table.keys()
     if remaining_count := len(removed_ids - paths.keys()):
         raise ConflictError(f"{remaining_count} input files of job {job.job_id} were removed, and are not excluded")
     removed_size = (job.total_size - sum(size_table.values())) // max(len(removed_ids), 1)
     sizes = [size_table.get(file_id, removed_size) for file_id in job.file_ids]
-    if len(removed_ids) > 1 and not job.spec.files_per_task:
+    if has_unknown_shares := len(removed_ids) > 1 and not job.spec.files_per_task:
         # The shares depend on the sizes, of which only the sum is known.
         status = replace(status, finished_tasks=b"", worker_indexes=None, failed_worker_indexes=())
     indexes = {index for index, file_id in enumerate(job.file_ids) if file_id in paths}
@@ -129,12 +130,15 @@ def exclude_files(
         status = replace(status, overwriting_tasks=b"", unreported_attempts=())
     original_indexes = [*list_original_indexes(job), *[None] * job.secondary_count]
     excluded = [ExcludedFile(original_indexes[index], job.file_ids[index], sizes[index]) for index in sorted(indexes)]
+    reduced_tasks = encode_task_set(range(len(tasks)) if has_unknown_shares else changed_tasks)
+    reduced_tasks = unite_task_sets(reduced_tasks, job.reduced_tasks.get(last_attempt, b""))
     job = replace(
         job,
         file_ids=tuple(file_id for file_id in job.file_ids if file_id not in paths),
         total_size=sum(sizes) - sum(file.size for file in excluded),
         secondary_count=job.secondary_count - sum(index >= job.primary_count for index in indexes),
         excluded_files=(*job.excluded_files, *excluded),
+        reduced_tasks=job.reduced_tasks | {last_attempt: reduced_tasks},
     )
     job = update_excluded_tasks(job, [size for index, size in enumerate(sizes) if index not in indexes])
     return job, replace(status, finished_tasks=encode_task_set(finished_tasks.union(job.excluded_tasks)))
