@@ -148,6 +148,10 @@ def test_workers_that_overwrite_each_other_fail_the_job(run_script, write):
         ("tee tables/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
         ("exec > sum.txt; cd -P tables; tee rows.csv < $COSTAGE_FILE_LIST", ["--output=sum.txt"]),
         ("tee $COSTAGE_SUBMIT_DIRECTORY/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
+        (
+            "exec > sum; cd $COSTAGE_SUBMIT_DIRECTORY; cat $COSTAGE_FILE_LIST > .fit.tmp; md5sum .fit.tmp",
+            ["--output=sum"],
+        ),
         ("mkdir -p ../results; cat $COSTAGE_FILE_LIST > ../results/sum.txt; md5sum ../results/sum.txt", []),
         ("tee $COSTAGE_SUBMIT_DIRECTORY/rows.txt < $COSTAGE_FILE_LIST > sum.txt", ["--output=*.txt"]),
     ],
@@ -167,7 +171,7 @@ def test_runs_of_a_single_task_that_overwrite_a_local_file_fail_the_job(run_scri
 
 @pytest.mark.parametrize(
     ("text", "program", "expected_status"),
-    [("$PPID", "ls", 0), ("1", "cat", 0), ("{index}", "ls", 1), ("{index}", "cat", 1)],
+    [("$PPID", "ls", 0), ("$PPID", "cat", 1), ("1", "cat", 0), ("{index}", "ls", 1), ("{index}", "cat", 1)],
 )
 def test_undeclared_file_may_be_overwritten_only_if_no_data_is_lost(run_script, text, program, expected_status):
     script = "exec > sum; cd $COSTAGE_SUBMIT_DIRECTORY; until [ {index} = 0 -o -e 0 ]; do sleep 0.05; done; "
@@ -184,25 +188,32 @@ def test_lost_task_does_not_repeat_its_append_to_a_local_file(run_script, run_co
     result, rows = run_costage("wait", job_id), (tmp_path / "rows").read_text().split()
     assert sorted(rows) == ["0", "1"]
     assert result.returncode == 1 and "would repeat its appends to 'rows'" in result.stderr
+    assert "every other file to which it appends" in result.stderr
     (tmp_path / "rows").write_text(f"{rows[1]}\n")
     assert run_costage("retry", job_id).returncode == run_costage("wait", job_id).returncode == 0
     assert sorted((tmp_path / "rows").read_text().split()) == ["0", "1"]
 
 
-@pytest.mark.parametrize(
-    ("script", "expected_sum"),
-    [
-        ("touch -m trial.txt", 2),
-        ("touch -m -d @5 trial.txt; test $(stat -c %Y trial.txt) = 5", 2),
-        ("echo 100 1<> trial.txt; touch -m trial.txt", 202),
-    ],
-)
-def test_modification_time_makes_no_trial_result_an_output(run_script, run_costage, tmp_path, script, expected_sum):
+def test_trial_result_that_a_task_writes_again_is_an_output(run_script, run_costage, tmp_path):
     (tmp_path / "trial.txt").write_text("100\n")
-    result = run_script(f"echo 1 > own.txt; {script}", "--files-per-task=2", "--output=*.txt", "--wait", verb="submit")
+    script = "echo 1 > own.txt; echo 100 1<> trial.txt; touch -m trial.txt"
+    result = run_script(script, "--files-per-task=2", "--output=*.txt", "--wait", verb="submit")
     assert result.returncode == 0, result.stderr
     rows = run_costage("cat", f"/outputs/demo/{result.stdout.strip()}/*/*.txt").stdout.split()
-    assert sum(map(int, rows)) == expected_sum
+    assert sum(map(int, rows)) == 202
+
+
+def test_signal_interrupts_no_timestamp_change(run_script, tmp_path):
+    (tmp_path / "trial.txt").write_text("100\n")
+    (tmp_path / "program.py").write_text(
+        "import os, signal\n"
+        "signal.signal(signal.SIGALRM, lambda *_: None)\n"
+        "signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)\n"
+        "for _ in range(10_000): os.utime('own.txt', (5, 5))\n"
+        "signal.setitimer(signal.ITIMER_REAL, 0)\n"
+    )
+    result = run_script(f"echo 1 > own.txt; {sys.executable} program.py", "--files-per-task=2", "--output=*.txt")
+    assert result.returncode == 0, result.stderr
 
 
 def test_retried_task_does_not_overwrite_a_finished_tasks_file(run_script, run_costage, tmp_path):

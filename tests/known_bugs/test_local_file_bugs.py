@@ -1,14 +1,18 @@
 """Local files whose use the supervisor misjudges."""
 
+import psutil
 import pytest
 
+from costage.testbed import wait_until
 from tests.known_bugs.support import (
+    TIMEOUT,
     archive_dataset,
     check_promise,
     mark_known_bug,
     read_output,
     run_costage,
     run_script,
+    submit_script,
     wait_for_job,
 )
 
@@ -28,10 +32,39 @@ def test_retry_does_not_repeat_an_append_to_a_local_file(testbed, tmp_path):
     check_promise(status.state != "completed" or len(rows) == 2, f"completed with the rows {rows}")
 
 
+def run_with_supervisor_loss(testbed, script, directory):
+    script += "; if mkdir lost; then echo $PPID > parent; sleep 600; fi"
+    job_id, path = submit_script(testbed, script, directory, files_per_task=1), directory / "parent"
+    psutil.Process(int(wait_until(lambda: path.exists() and path.read_text(), TIMEOUT))).parent().kill()
+    return wait_for_job(testbed, job_id)
+
+
+@mark_known_bug("R13-4")
+def test_lost_task_does_not_repeat_an_append_under_a_lock(testbed, tmp_path):
+    status = run_with_supervisor_loss(testbed, "flock rows.lock sh -c 'echo {index} >> .rows'", tmp_path)
+    rows = (tmp_path / ".rows").read_text().split()
+    check_promise(status.state != "completed" or len(rows) == 2, f"completed with the rows {rows}")
+
+
+@mark_known_bug("R13-5")
+def test_lost_task_may_append_to_its_log(testbed, tmp_path):
+    status = run_with_supervisor_loss(testbed, "date >> task-{index}.log", tmp_path)
+    assert status.state == "completed" or "would repeat its appends" in status.reason
+    check_promise(status.state == "completed", status.reason)
+
+
+@mark_known_bug("R13-6")
+def test_tasks_may_reuse_a_file_in_a_scratch_directory(testbed, tmp_path):
+    script = "mkdir -p .scratch; echo {index} > .scratch/input; cat .scratch/input"
+    status = run_script(testbed, script, tmp_path, files_per_task=1)
+    assert status.state == "completed" or "overwrote '.scratch/input'" in status.reason
+    check_promise(status.state == "completed", status.reason)
+
+
 @mark_known_bug("local 2")
-def test_single_task_does_not_save_a_touched_trial_result(testbed, tmp_path):
+def test_task_does_not_save_a_touched_trial_result(testbed, tmp_path):
     (tmp_path / "trial.txt").write_text("100")
-    status = run_script(testbed, "echo 1 > own.txt; touch -m trial.txt", tmp_path, output="*.txt")
+    status = run_script(testbed, "echo 1 > own.txt; touch -m trial.txt", tmp_path, output="*.txt", files_per_task=1)
     assert status.state == "completed"
     check_promise(read_output(testbed, f"/outputs/demo/{status.id}/0/trial.txt")[0] is None, "saved the trial's result")
 

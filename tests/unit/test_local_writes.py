@@ -34,7 +34,7 @@ BARRIER = "touch ready$I; until test -e ready0 -a -e ready1; do sleep 0.01; done
 class TracedJob:
     def __init__(self, root):
         self.directory, self.job_root, self.submitted_at = root / "submit", root / "jobs", time.time() - 1
-        self.workers, self.original_digests = [], {}
+        self.workers, self.original_digests = [], None
         for path in (self.directory, self.job_root, root / "linked", root / "unrelated"):
             path.mkdir()
         (self.directory / "link").symlink_to(root / "linked")
@@ -129,7 +129,6 @@ def test_task_that_destroys_another_tasks_file_fails(job, script):
         "name=$(echo $I | tr 01 ab); for step in 1 2 3; do echo $step > $name; sed -i s/^/x/ $name; done",
         "for step in 1 2 3; do touch log; echo $I >> log; done",
         "echo constant > configuration",
-        "echo $$ > shell-id; echo $PPID > parent-id",
         "echo constant > new$I; mv new$I configuration",
         "(flock 9; echo $I >> log) 9> mutex",
         "until (set -C; echo $I > mutex); do sleep 0.01; done; rm mutex",
@@ -146,6 +145,21 @@ def test_task_that_destroys_another_tasks_file_fails(job, script):
 )
 def test_tasks_may_share_a_directory(job, script, is_concurrent):
     assert job.run_attempt(script, is_concurrent=is_concurrent) == ["", ""]
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+@pytest.mark.parametrize("script", ["echo $$ > shell-id; echo $PPID > parent-id", "sleep 600 & echo $! > id; kill $!"])
+def test_tasks_may_overwrite_a_pid_file_that_is_not_read_back(job, script, is_concurrent):
+    job.original_digests = {} if is_concurrent else None
+    assert job.run_attempt(script, is_concurrent=is_concurrent) == ["", ""]
+
+
+@pytest.mark.parametrize("original_digests", [None, {}])
+@pytest.mark.parametrize("write", ["echo $$ > id", "rm -f id; echo $$ > id"])
+def test_task_does_not_read_back_another_tasks_process_id(job, write, original_digests):
+    job.original_digests = original_digests
+    script = f"until test $I = 0 -o -e ready0; do sleep 0.01; done; {write}; {BARRIER}; cat id"
+    assert sorted(job.run_attempt(script, is_concurrent=True)) == ["", OVERWRITTEN]
 
 
 @pytest.mark.parametrize("setup", ["exec > result", "exec 1<> result", "rm -f result; exec >> result"])
@@ -192,7 +206,7 @@ def test_attempt_without_the_records_overwrites_only_its_own_files(job):
 
 
 def test_untraceable_task_fails_only_if_the_submit_directory_changes(job, monkeypatch):
-    def refuse_filter(traces_reads, traces_mappings, traces_times):
+    def refuse_filter(traces_reads, traces_mappings):
         raise OSError("seccomp is unavailable")
 
     monkeypatch.setattr(write_tracer, "SystemCallListener", refuse_filter)
@@ -315,7 +329,7 @@ def test_read_write_open_does_not_hide_an_edit(job, script, is_changed_by_job):
     [
         ("../unrelated/a.tmp", ""),
         (".scratch", ""),
-        *((path, OVERWRITTEN) for path in ("../unrelated/a", "link/a", "link/a.tmp", "a", "a.tmp")),
+        *((path, OVERWRITTEN) for path in ("../unrelated/a", "../a_tmpl", "link/a", "link/a.tmp", "a", "a.tmp")),
     ],
 )
 def test_next_task_may_reuse_a_scratch_file_that_is_not_visible(job, path, expected_code):

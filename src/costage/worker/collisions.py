@@ -78,9 +78,12 @@ def _has_content(path: str, expected: ExpectedContent) -> bool:
 class TaskWrites:
     """Thread-safe."""
 
-    def __init__(self, records: WriteRecords, tree: SubmitTree, task_index: int, process_id: int = 0) -> None:
+    def __init__(
+        self, records: WriteRecords, tree: SubmitTree, task_index: int, process_id: int = 0, traces_reads: bool = False
+    ) -> None:
         """`process_id` is that of the writer, whose environment names its caches."""
         self._process_id = process_id or os.getpid()
+        self._traces_reads = traces_reads
         self._records = records
         self._tree = tree
         self._index = task_index
@@ -106,6 +109,16 @@ class TaskWrites:
     def _holds_lock(self) -> bool:
         paths = iterate_locked_paths() if self._process_id != os.getpid() else ()
         return any(LOCK_NAME.search(path) or self._records.was_locked(path) for path in paths)
+
+    def check_read(self, path: str) -> None:
+        """Raise if another task has replaced the process id that this one wrote to `path`."""
+        with self._records.lock_record(path) as record:
+            is_overwritten = self._index in record.overwritten_tasks
+        if is_overwritten:
+            raise OverwriteError(
+                f"another task overwrote {self.format_name(path)!r} before this one read it back: "
+                "put {index} in the file's name, and submit the job again"
+            )
 
     def _find_concurrent_writers(self, record: FileRecord, path: str, mode: WriteMode) -> set[int]:
         keeps_content = mode in (WriteMode.APPEND, WriteMode.UPDATE)
@@ -160,8 +173,10 @@ class TaskWrites:
             elif flags & os.O_ACCMODE:
                 record.open_tasks[self._index] = bool(flags & os.O_APPEND) and record.open_tasks.get(self._index, True)
             if mode is WriteMode.REPLACE or not status:
+                record.overwritten_tasks.discard(self._index)
                 fields = read_named_fields(self._process_id, "status")
                 record.process_ids = [fields[name] for name in (b"Tgid", b"PPid") if name in fields]
+                record.process_ids += read_process_file(self._process_id, f"task/{self._process_id}/children").split()
             yield True
             if record.writers != previous_writers or source_path or not status:
                 self._records.label_file(path, record.writers)
@@ -181,15 +196,22 @@ class TaskWrites:
             raise ShareError(
                 "output_failed",
                 f"the task runs again after a loss, and would repeat its appends to {self.format_name(path)!r}: "
-                "remove the data of its earlier run from that file, unless it is a log, and retry",
+                "remove the data of its earlier run from that file and from every other file to which it appends, "
+                "except logs, and retry",
             )
         if subtract_task_set(self._own_task, record.writers):
             record.idle_writers = unite_task_sets(record.idle_writers, self._own_task)
 
     def _protect_content(self, record: FileRecord, operation: FileOperation, writers: bytes, is_open: bool) -> None:
         path, is_update = operation.path, operation.mode is WriteMode.UPDATE
-        if (kind := self.classify_file(path)) is FileKind.CACHE or _is_pid_file(path, record):
+        if (kind := self.classify_file(path)) is FileKind.CACHE:
             writers = b""
+        elif _is_pid_file(path, record):
+            # A running writer may read the id back, which only `check_read` detects.
+            tasks = set(filter(self._records.is_running, decode_task_set(writers)))
+            if self._traces_reads:
+                record.overwritten_tasks = tasks.union(filter(self._records.is_running, record.overwritten_tasks))
+            writers = b"" if self._traces_reads else encode_task_set(tasks)
         elif kind is not FileKind.RESULT or (
             self._records.was_read(os.lstat(path)) and not self._tree.is_visible(path)
         ):

@@ -5,18 +5,13 @@ import enum
 import fcntl
 import os
 import re
-import struct
 import sys
 from typing import NamedTuple
 
-from costage.model.linux import call_libc
 from costage.worker.mount import MOUNT_PREFIX
 from costage.worker.seccomp import FLAGS_INDEXES, WRITE_FLAGS, SystemCall
 
 _AT_FDCWD = -100
-_AT_SYMLINK_NOFOLLOW = 0x100
-_UTIME_OMIT = 2**30 - 2
-_TIMESPEC = struct.Struct("qq")
 _RENAME_NOREPLACE = 1
 _PATH_MAX = 4096
 _MAX_LINK_COUNT = 40
@@ -142,25 +137,6 @@ def reads_other_file(call: SystemCall, names: set[bytes]) -> bool:
 def connects_to_container_engine(call: SystemCall) -> bool:
     address = _read_memory(call.thread_id, call.arguments[1], min(call.arguments[2], _PATH_MAX))
     return address[2:].partition(b"\0")[0].endswith((b"docker.sock", b"podman.sock"))
-
-
-def emulate_time_change(call: SystemCall, directory: str) -> bool:
-    """Execute a `utimensat` below `directory` that sets only the mtime, or else return False. Raises OSError.
-
-    inotify reports such a call as a write, but not one that also sets the atime, here to its current value.
-    """
-    descriptor, address, times_address, flags = call.arguments[:4]
-    times = _read_memory(call.thread_id, times_address, 2 * _TIMESPEC.size)
-    if len(times) != 2 * _TIMESPEC.size:
-        return False
-    if [nanoseconds == _UTIME_OMIT for _, nanoseconds in _TIMESPEC.iter_unpack(times)] != [True, False]:
-        return False
-    path = _read_path(call.thread_id, descriptor, address or None, follows_link=not flags & _AT_SYMLINK_NOFOLLOW)
-    if not (path and is_below(path, directory)):
-        return False
-    times = _TIMESPEC.pack(*divmod(os.lstat(path).st_atime_ns, 10**9)) + times[_TIMESPEC.size :]
-    call_libc("utimensat", _AT_FDCWD, os.fsencode(path), times, _AT_SYMLINK_NOFOLLOW)
-    return True
 
 
 def decode_call(call: SystemCall) -> FileOperation:

@@ -66,17 +66,17 @@ class NamedFiles:
     def __init__(self) -> None:
         self.files: dict[bytes, bool] = {}
         """By real path, whether the file has had its submitted content so far."""
-        self.digests: dict[bytes, bytes] = {}
+        self.digests: dict[bytes, bytes] | None = None
         """The result of `hash_originals`, if the task's reads are traced."""
 
     def add_file(self, path: str | bytes, is_submitted: bool = True) -> None:
         real_path = os.path.realpath(os.fsencode(path))
         self.files[real_path] = is_submitted and self.files.get(real_path, True)
 
-    def _is_edited(self, original: bytes, records: WriteRecords) -> bool:
+    def _is_edited(self, original: bytes, digest: bytes, records: WriteRecords) -> bool:
         path, is_submitted = os.fsdecode(original), self.files[original]
         with contextlib.suppress(OSError):
-            is_submitted = is_submitted and hash_prefix(path, MAX_TOTAL_SIZE + 1) == self.digests[original]
+            is_submitted = is_submitted and hash_prefix(path, MAX_TOTAL_SIZE + 1) == digest
         deadline = time.monotonic() + _RECORD_TIMEOUT
         while not (is_submitted or records.was_changed(path)):
             if not records.has_record(path) or time.monotonic() > deadline:
@@ -86,8 +86,8 @@ class NamedFiles:
 
     def finish_task(self, records: WriteRecords) -> None:
         """Raise if the task may have read an edit."""
-        for original in self.files.keys() & self.digests.keys():
-            if self._is_edited(original, records):
+        for original, digest in (self.digests or {}).items():
+            if original in self.files and self._is_edited(original, digest, records):
                 raise ShareError(
                     "input_changed",
                     f"{os.fsdecode(original)!r} was edited after the submission: undo the edit and retry, or submit "

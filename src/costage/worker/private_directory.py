@@ -315,21 +315,14 @@ class PrivateDirectories:
         self._snapshot: DirectorySnapshot | None = None
         self._linked_files: LinkedFiles | None = None
         self._digests: dict[bytes, bytes] | None = None
-        self.has_copied_matches = False
-        """Whether a copied file matches `--output`, once `create_directory` has returned."""
+        self._has_hashed = False
         self._unused_directories: list[PrivateDirectory] = []
         self._lock = threading.Lock()
         self._restore_lock = threading.Lock()
 
     def create_directory(self, path: Path) -> PrivateDirectory:
         with self._lock:
-            if not self._snapshot:
-                self._snapshot = self._load_snapshot()
-                self.has_copied_matches = any(
-                    is_output_name(os.fsdecode(entry.name), self._launch.output_globs)
-                    for entry in self._snapshot.entries
-                    if stat.S_ISREG(entry.mode) and entry.data
-                )
+            self._snapshot = self._snapshot or self._load_snapshot()
             self._linked_files = self._linked_files or LinkedFiles(self._snapshot)
             if self._unused_directories:
                 directory = self._unused_directories.pop()
@@ -337,13 +330,17 @@ class PrivateDirectories:
                 return directory
         return PrivateDirectory(path, self._snapshot, self._launch.working_directory, self._launch.command)
 
-    def hash_named_originals(self, command: Sequence[str], named_files: NamedFiles) -> dict[bytes, bytes]:
-        """Return `hash_originals` if the translated `command` may reach one. Call this after `create_directory`."""
+    def hash_named_originals(self, command: Sequence[str], named_files: NamedFiles) -> dict[bytes, bytes] | None:
+        """Return `NamedFiles.digests` for the translated `command`. Call this after `create_directory`."""
         with self._lock:
-            if self._digests is None and self._snapshot:
-                is_named = named_files.files or names_submit_directory(self._launch, self._snapshot, command)
-                self._digests = hash_originals(self._launch, self._snapshot) if is_named else {}
-            return self._digests or {}
+            if not self._has_hashed and self._snapshot:
+                texts = [*map(os.fsencode, command), *(entry.data for entry in self._snapshot.entries)]
+                if named_files.files or names_submit_directory(self._launch, self._snapshot, command):
+                    self._digests = hash_originals(self._launch, self._snapshot)
+                elif self._launch.task_count > 1 and any(b"COSTAGE_SUBMIT_DIRECTORY" in text for text in texts):
+                    self._digests = {}  # Such tasks read the originals on purpose, but may share a PID file.
+                self._has_hashed = True
+            return self._digests
 
     def check_linked_files(self) -> contextlib.AbstractContextManager[None]:
         """Enter this around a task's commands, after `create_directory`."""

@@ -30,7 +30,7 @@ from costage.worker.mount import MOUNT_PREFIX
 from costage.worker.process_tree import kill_descendants, signal_processes
 from costage.worker.write_tracer import WriteTracer
 
-TracerFactory = Callable[[dict[bytes, bytes], bool, AttemptLease], WriteTracer]
+TracerFactory = Callable[[dict[bytes, bytes] | None, AttemptLease], WriteTracer]
 
 DRAIN_TIMEOUT = 1.0
 """How long a descendant, such as `tee`, may keep writing after its command has failed."""
@@ -59,10 +59,9 @@ class CommandRequest(msgspec.Struct, frozen=True):
     stderr_path: str
     is_directory_private: bool
     task_index: int = 0
-    original_digests: dict[bytes, bytes] = {}
+    original_digests: dict[bytes, bytes] | None = None
     """Like `needs_tracer`, the same in all requests of a job."""
     needs_tracer: bool = True
-    traces_times: bool = False
 
 
 class CommandReply(msgspec.Struct, frozen=True):
@@ -93,7 +92,7 @@ class Reaper:
         for line in channel:
             request = msgspec.json.decode(line, type=CommandRequest)
             if self._create_tracer and request.needs_tracer and not self._tracer:
-                self._tracer = self._create_tracer(request.original_digests, request.traces_times, self._lease)
+                self._tracer = self._create_tracer(request.original_digests, self._lease)
             try:
                 with self._tracer.trace_command(request.task_index) if self._tracer else contextlib.nullcontext():
                     reply = CommandReply(self._run_command(request))

@@ -14,12 +14,12 @@ from costage.model.linux import call_libc
 
 _CALL_NAMES = (
     "open creat openat openat2 truncate ftruncate unlink unlinkat rename renameat renameat2 link linkat "
-    "flock fcntl connect io_uring_setup mmap utimensat"
+    "flock fcntl connect io_uring_setup mmap"
 )
-_CALL_NUMBERS = {  # By AUDIT_ARCH_*, with 0 for a call that is missing or not traced.
-    0xC000003E: (2, 85, 257, 437, 76, 77, 87, 263, 82, 264, 316, 86, 265, 73, 72, 42, 425, 9, 280),  # X86_64
-    0x40000003: (5, 8, 295, 437, 193, 194, 10, 301, 38, 302, 353, 9, 303, 143, 221, 362, 425, 192, 0),  # I386
-    0xC00000B7: (0, 0, 56, 437, 45, 46, 0, 35, 0, 38, 276, 0, 37, 32, 25, 203, 425, 222, 88),  # AARCH64
+_CALL_NUMBERS = {  # By AUDIT_ARCH_*, with 0 for a missing call.
+    0xC000003E: (2, 85, 257, 437, 76, 77, 87, 263, 82, 264, 316, 86, 265, 73, 72, 42, 425, 9),  # X86_64
+    0x40000003: (5, 8, 295, 437, 193, 194, 10, 301, 38, 302, 353, 9, 303, 143, 221, 362, 425, 192),  # I386
+    0xC00000B7: (0, 0, 56, 437, 45, 46, 0, 35, 0, 38, 276, 0, 37, 32, 25, 203, 425, 222),  # AARCH64
 }
 _CALL_TABLES = {
     architecture: {number: name for number, name in zip(numbers, _CALL_NAMES.split(), strict=True) if number}
@@ -75,7 +75,7 @@ def _build_own_call_test() -> list[_Instruction]:
     return program
 
 
-def _build_call_filter(name: str, traces_reads: bool, traces_mappings: bool, traces_times: bool) -> list[_Instruction]:
+def _build_call_filter(name: str, traces_reads: bool, traces_mappings: bool) -> list[_Instruction]:
     match name:
         case "open" | "openat":
             program = _build_argument_test(FLAGS_INDEXES[name], _BPF_JUMP_IF_SET, [WRITE_FLAGS], _NOTIFY)
@@ -84,8 +84,6 @@ def _build_call_filter(name: str, traces_reads: bool, traces_mappings: bool, tra
             program += _build_argument_test(FLAGS_INDEXES[name], _BPF_JUMP_IF_SET, [os.O_DIRECTORY | os.O_PATH], _ALLOW)
             return [*program, *_build_own_call_test(), _NOTIFY]
         case "mmap" if not traces_mappings:
-            return [_ALLOW]
-        case "utimensat" if not traces_times:
             return [_ALLOW]
         case "mmap":
             is_shared = (_BPF_JUMP_IF_EQUAL, 1, 0, mmap.MAP_SHARED)
@@ -101,23 +99,23 @@ def _build_call_filter(name: str, traces_reads: bool, traces_mappings: bool, tra
     return [_NOTIFY]
 
 
-def _build_filter(traces_reads: bool, traces_mappings: bool, traces_times: bool) -> list[_Instruction]:
+def _build_filter(traces_reads: bool, traces_mappings: bool) -> list[_Instruction]:
     program = [(_BPF_LOAD, 0, 0, _ARCHITECTURE_OFFSET)]
     for architecture, table in _CALL_TABLES.items():
         section = [(_BPF_LOAD, 0, 0, _NUMBER_OFFSET)]
         for number, name in table.items():
-            body = _build_call_filter(name, traces_reads, traces_mappings, traces_times)
+            body = _build_call_filter(name, traces_reads, traces_mappings)
             section += [(_BPF_JUMP_IF_EQUAL, 0, len(body), number), *body]
         program += [(_BPF_JUMP_IF_EQUAL, 0, len(section) + 1, architecture), *section, _ALLOW]
     return [*program, _ALLOW]
 
 
 class SystemCallListener:
-    def __init__(self, traces_reads: bool, traces_mappings: bool, traces_times: bool) -> None:
+    def __init__(self, traces_reads: bool, traces_mappings: bool) -> None:
         """Filter this thread and its future descendants, which can then gain no privileges. Raises OSError."""
         if (machine := os.uname().machine) not in _SECCOMP_CALL_NUMBERS:
             raise OSError(errno.ENOSYS, f"seccomp: unsupported architecture {machine}")
-        instructions = _build_filter(traces_reads, traces_mappings, traces_times)
+        instructions = _build_filter(traces_reads, traces_mappings)
         code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in instructions))
         program = struct.pack("HP", len(instructions), ctypes.addressof(code))
         call_libc("prctl", _PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
@@ -140,9 +138,9 @@ class SystemCallListener:
                 notification_id, thread_id, number, architecture, *arguments = _NOTIFICATION.unpack(buffer)
                 return SystemCall(notification_id, thread_id, _CALL_TABLES[architecture][number], arguments)
 
-    def resume_call(self, call: SystemCall, error_number: int = 0, *, is_emulated: bool = False) -> None:
-        """Let the kernel execute `call` unless `is_emulated`, or fail it with `error_number`. Idempotent."""
-        response = _RESPONSE.pack(call.notification_id, 0, -error_number, not (error_number or is_emulated))
+    def resume_call(self, call: SystemCall, error_number: int = 0) -> None:
+        """Let the kernel execute `call`, or fail it with `error_number`. A repetition has no effect."""
+        response = _RESPONSE.pack(call.notification_id, 0, -error_number, not error_number)
         while True:
             try:
                 fcntl.ioctl(self._descriptor, _IOCTL_SEND, response)

@@ -18,7 +18,7 @@ _SQLITE_SUFFIX = re.compile(r"-(journal|wal|shm)$")
 _INTERNAL_PATH = re.compile(rf"/({MOUNT_PREFIX}|(__pycache__|\.git|\.hg|\.svn)/|(fontlist-[^/]*\.json|lock\.mdb)$)")
 """Python, version control, matplotlib and LMDB rewrite these files even for a program that only reads."""
 _CACHE_NAME = re.compile(r"(?<![a-z])c?caches?(dir)?(?![a-z])", re.IGNORECASE)
-_SCRATCH_NAME = re.compile(r"tmp|scratch|(?<![a-z])temp(?![a-z])", re.IGNORECASE)
+_SCRATCH_NAME = re.compile(r"scratch|(?<![a-z])te?mp(file)?(?![a-z])", re.IGNORECASE)
 """A read alone shows no scratch file: a task may read its result, as for a checksum."""
 _STATE_VARIABLE = re.compile(rf"XDG_(\w+_HOME|RUNTIME_DIR)|MPLCONFIGDIR|{COUNTER_DIRECTORY_VARIABLE}")
 
@@ -47,11 +47,11 @@ def _list_temporary_directories(variables: dict[str, str]) -> list[str]:
 
 
 class SubmitTree:
-    def __init__(self, directory: str, job_root: str) -> None:
+    def __init__(self, directory: str, job_root: str, has_output_globs: bool = False) -> None:
         """`job_root` holds the supervisors' files, and may be below `directory`."""
         self.root = os.path.realpath(directory)
-        self.job_root = os.path.realpath(job_root)
-        excluded = ["/proc", "/sys", self.job_root]
+        self._has_output_globs = has_output_globs
+        excluded = ["/proc", "/sys", os.path.realpath(job_root)]
         self._excluded_directories = [path for path in excluded if not is_below(self.root, path)]
         self._link_results: dict[str, bool] = {}
 
@@ -64,8 +64,8 @@ class SubmitTree:
 
     def may_be_scratch_file(self, path: str, process_id: int) -> bool:
         """Return whether a task's read of its own file may permit a later task's overwrite. This does not search."""
-        is_named_scratch = _SCRATCH_NAME.search(os.path.basename(path))
-        if not is_named_scratch or _is_visible_below(path, self.root) or is_below(path, "/dev/shm"):
+        is_candidate = not self._has_output_globs and _SCRATCH_NAME.search(os.path.basename(path))
+        if not is_candidate or _is_visible_below(path, self.root) or is_below(path, "/dev/shm"):
             return False
         return not self._is_located_in(path, _list_temporary_directories(_read_path_variables(process_id)))
 

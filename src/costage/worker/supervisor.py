@@ -70,7 +70,7 @@ class WorkerSupervisor:
         self._mount_incident_path = directory.run_path / f"{rank}.mount_incidents"
         self._mounts: dict[int, Mount] = {}
         """By worker index."""
-        self._submit_tree = SubmitTree(launch.working_directory, str(directory.path.parent))
+        self._submit_tree = SubmitTree(launch.working_directory, str(directory.path.parent), bool(launch.output_globs))
         self._write_records: WriteRecords | None = None
         create_tracer = None
         self._has_several_writers = launch.task_count > 1 or launch.has_several_runs
@@ -420,8 +420,7 @@ class WorkerSupervisor:
                 is_private,
                 task.index,
                 named_files.digests,
-                needs_tracer=self._has_several_writers or bool(named_files.digests),
-                traces_times=self._private_directories.has_copied_matches,
+                needs_tracer=self._has_several_writers or named_files.digests is not None,
             )
             try:
                 exit_status = self._workers[worker_index].run_command(request)

@@ -27,7 +27,9 @@ class FileRecord(msgspec.Struct):
     replacing_task: int | None = None
     """The last writer, if it has an `ExpectedContent` for the other writers' data."""
     process_ids: list[bytes] = []
-    """In decimal, those of the process that last created or replaced the file, and of its parent."""
+    """In decimal, those of the process that last created or replaced the file, its parent and its children."""
+    overwritten_tasks: set[int] = set()
+    """The tasks whose process id another task has replaced or removed while they ran."""
     retry_id: str | None = None
     stale_writers: bytes = b""
     """The tasks that wrote the file in a run which is repeated without the user's request."""
@@ -131,6 +133,7 @@ class WriteRecords:
         is_requested = self._retry_id is None or self._retry_id != record.retry_id
         record.writers, record.stale_writers = writers, b"" if is_requested else stale_writers
         record.attempt, record.open_tasks, record.replacing_task = self.attempt, {}, None
+        record.overwritten_tasks.clear()
 
     @contextlib.contextmanager
     def lock_record(self, path: str) -> Iterator[FileRecord]:
@@ -146,7 +149,7 @@ class WriteRecords:
                     self._inherit_record(record)
                 record.retry_id = self._retry_id
                 yield record
-                if not (record.writers or record.stale_writers):
+                if not (record.writers or record.stale_writers or record.overwritten_tasks):
                     os.unlink(record_path)
                 elif (new_line := msgspec.json.encode(record) + b"\n") != line:
                     os.pwrite(file.fileno(), new_line, 0)  # Without truncation, a kill leaves a whole first line.

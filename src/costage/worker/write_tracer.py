@@ -20,7 +20,6 @@ from costage.worker.file_operations import (
     WriteMode,
     connects_to_container_engine,
     decode_call,
-    emulate_time_change,
     reads_other_file,
 )
 from costage.worker.lease import POLL_INTERVAL, AttemptLease
@@ -69,12 +68,15 @@ class WriteTracer:
         self,
         records: WriteRecords,
         tree: SubmitTree,
-        original_digests: dict[bytes, bytes],
-        traces_times: bool,
+        original_digests: dict[bytes, bytes] | None,
         lease: AttemptLease,
     ) -> None:
-        """Call this in the thread that starts the commands. With `original_digests`, reads are traced too."""
-        self.originals = OriginalOpens(records, original_digests)
+        """Call this in the thread that starts the commands. Unless `original_digests` is None, reads are traced too."""
+        self.originals = OriginalOpens(records, original_digests or {})
+        self._written_paths: set[str] = set()
+        self._read_names: set[bytes] = set()
+        """The last components of the paths whose reads are checked."""
+        self._traces_reads = original_digests is not None
         self._records = records
         self._tree = tree
         self._lease = lease
@@ -96,9 +98,8 @@ class WriteTracer:
         for function in (self._receive_calls, self._watch_descriptors):
             threading.Thread(target=self._run_thread, args=[function], daemon=True).start()
         try:
-            traces_reads = bool(original_digests)
             self._listener = SystemCallListener(
-                traces_reads, traces_mappings=traces_reads or records.has_several_runs, traces_times=traces_times
+                self._traces_reads, traces_mappings=bool(original_digests) or records.has_several_runs
             )
             self._is_listening.set()
         except OSError as error:
@@ -117,6 +118,7 @@ class WriteTracer:
                 self._run_results.close()
             self._run_results = RunResults()
         self._task_index, self._error, self._inspection_error = task_index, None, ""
+        self._written_paths, self._read_names = set(), self.originals.names.copy()
         self._has_exited.clear()
         started_at = time.time() - _TIMESTAMP_RESOLUTION
         try:
@@ -164,7 +166,7 @@ class WriteTracer:
         executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
         while True:
             call = self._listener.receive_call()
-            if call.thread_id == os.getpid() or reads_other_file(call, self.originals.names):
+            if call.thread_id == os.getpid() or reads_other_file(call, self._read_names):
                 self._listener.resume_call(call)
                 continue
             if event := self._execution_events.get(call.thread_id):
@@ -191,10 +193,6 @@ class WriteTracer:
         self._listener.resume_call(call)
 
     def _handle_call(self, call: SystemCall) -> None:
-        if call.name == "utimensat":
-            with contextlib.suppress(OSError):  # The kernel then executes the call, and returns its error.
-                self._listener.resume_call(call, is_emulated=emulate_time_change(call, self._tree.job_root))
-            return
         try:
             if call.name == "connect":
                 with contextlib.suppress(PermissionError):
@@ -212,11 +210,13 @@ class WriteTracer:
         while operation.mode is not WriteMode.READ and self._lease.is_expired() and self._is_shared(operation.path):
             if self._has_exited.wait(POLL_INTERVAL):
                 return self._listener.resume_call(call, errno.EPERM)
-        writes = TaskWrites(self._records, self._tree, self._task_index, call.thread_id)
+        writes = TaskWrites(self._records, self._tree, self._task_index, call.thread_id, self._traces_reads)
         is_watched = self._records.has_several_runs or self._tree.may_be_scratch_file(operation.path, call.thread_id)
         runs = self._run_results if is_watched else None
         if runs and operation.mode is WriteMode.MAP:
             runs.record_mapping(operation.path)
+        if operation.mode is WriteMode.READ and operation.path in self._written_paths:
+            writes.check_read(operation.path)
         if operation.mode in (WriteMode.READ, WriteMode.MAP):
             return self.originals.record_operation(operation)
         if operation.mode is WriteMode.LOCK:
@@ -244,6 +244,9 @@ class WriteTracer:
         is_truncated = operation.mode is WriteMode.REPLACE and version and version[0]
         changes_version = not version or is_truncated or operation.source_path or operation.mode is WriteMode.REMOVE
         self.originals.record_operation(operation)
+        if operation.mode is WriteMode.REPLACE or not version:
+            self._written_paths.add(operation.path)
+            self._read_names.add(os.fsencode(os.path.basename(operation.path)))
         has_continued = self._execution_events[call.thread_id] = threading.Event()
         self._listener.resume_call(call)
         deadline = time.monotonic() + _EXECUTION_TIMEOUT
