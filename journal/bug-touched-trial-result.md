@@ -6,11 +6,9 @@
 
 **Cause.** Linux reports a change of only the mtime as `IN_MODIFY`, like a write.
 
-**Fix.** If a copied file matches `--output`, the tracer executes such a `utimensat` itself, and also sets the atime to its current
-value. That raises `IN_ATTRIB`. A job of one task and one run has no tracer, and still saves the file.
+**Fix, undone.** The tracer executed such a `utimensat` itself and also set the atime, which raises `IN_ATTRIB`. That
+[made correct programs fail](bug-r13-7-interrupted-utimensat.md), so the fault is open.
 
 **Rejected.** Comparing the content. A Fortran task that repeats the trial writes the same bytes in place, and would fail or lose its output.
 
-**Test.** `test_modification_time_makes_no_trial_result_an_output`.
-
-**Cost.** In such a job, `utimensat` takes as long as a traced open, and a signal handler can interrupt it.
+**Test.** `test_task_does_not_save_a_touched_trial_result`, an expected failure.
