@@ -420,7 +420,7 @@ class WorkerSupervisor:
                 is_private,
                 task.index,
                 named_files.digests,
-                needs_tracer=self._has_several_writers or named_files.digests is not None,
+                needs_tracer=self._has_several_writers or bool(named_files.digests),
             )
             try:
                 exit_status = self._workers[worker_index].run_command(request)
