@@ -70,7 +70,9 @@ def test_process_substitution_completes_its_mounted_output(run_script, read_outp
 
 
 def test_killed_background_writer_fails_the_job(run_script):
-    result = run_script("sh -c 'echo first; sleep 2; kill -9 $$; echo second' > out &", "--output=out")
+    # A shell that is still running would reap the writer itself.
+    writer = "echo first; while kill -0 $0 2> /dev/null; do sleep 0.05; done; sleep 2; kill -9 $$; echo second"
+    result = run_script(f"sh -c '{writer}' $$ > out &", "--output=out")
     assert result.returncode == 1 and "killed a background process" in result.stderr
 
 

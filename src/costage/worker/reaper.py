@@ -19,6 +19,7 @@ from costage.model.processes import (
     is_write_descriptor,
     list_descendants,
     list_process_directory,
+    read_named_fields,
     read_process_file,
     read_process_link,
     read_stat_fields,
@@ -38,6 +39,7 @@ DESCENDANT_TIMEOUT = 30.0
 """The same after its command has succeeded. Waits for the mount do not count."""
 KILL_REQUEST_SIGNAL = signal.SIGUSR1
 _POLL_INTERVAL = 0.2
+_TERMINATION_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 _DAEMON_NAMES = (
     "ssh-agent",
     "gpg-agent",
@@ -141,6 +143,7 @@ class Reaper:
 
     def _run_command(self, request: CommandRequest) -> int:
         self._raise_if_stopping()
+        started_at = time.monotonic()
         try:
             # In its own process group, a script's `kill 0` reaches no other worker.
             process = subprocess.Popen(
@@ -155,30 +158,43 @@ class Reaper:
         except OSError as error:
             raise ShareError("launch_failed", f"cannot start {request.arguments[0]!r}: {error}") from None
         with process, contextlib.closing(ErrorLog(Path(request.stderr_path))) as error_log:
-            command = _RunningCommand(process, OutputLog(Path(request.stdout_path)), error_log, self._signal_descriptor)
+            output_log = OutputLog(Path(request.stdout_path))
+            command = _RunningCommand(process, started_at, output_log, error_log, self._signal_descriptor)
             try:
                 self._raise_if_stopping()
                 while process.returncode is None:
                     command.handle_events(_POLL_INTERVAL)
                     if process.returncode is None:
                         self._check_lease(request)
-                command.wait_for_descendants(request, self._check_lease)
+                signal_number = command.wait_for_descendants(request, self._check_lease)
             finally:
                 kill_descendants()
                 command.wait_for_children(DRAIN_TIMEOUT)
         self._raise_if_stopping()
+        if signal_number:
+            raise ShareError(
+                "background_process", f"signal {signal_number} killed a background process after the command had exited"
+            )
         return process.returncode
 
 
 class _RunningCommand:
     def __init__(
-        self, process: subprocess.Popen[bytes], output_log: OutputLog, error_log: ErrorLog, signal_descriptor: int
+        self,
+        process: subprocess.Popen[bytes],
+        started_at: float,
+        output_log: OutputLog,
+        error_log: ErrorLog,
+        signal_descriptor: int,
     ) -> None:
         assert process.stdout and process.stderr
         self._process = process
         self._stdout_name = os.readlink(f"/proc/self/fd/{process.stdout.fileno()}")
         self._has_children = True
-        self._last_orphan_signal = 0
+        self._running_at = started_at
+        """The latest time at which the command is known to have been running."""
+        self._orphan_signals: set[tuple[int, int]] = set()
+        """The id and the signal of each orphan that may have been killed since then."""
         self._selector = selectors.PollSelector()
         self._selector.register(process.stdout, selectors.EVENT_READ, output_log)
         self._selector.register(process.stderr, selectors.EVENT_READ, error_log)
@@ -198,16 +214,23 @@ class _RunningCommand:
         self._reap_children()
         return bool(events)
 
-    def _reap_children(self) -> None:
+    def _reap_children(self) -> bool:
+        """Return whether any had exited."""
+        polled_at, has_reaped = time.monotonic(), False
         try:
             while (result := os.waitpid(-1, os.WNOHANG))[0]:
+                has_reaped = True
                 exit_status = os.waitstatus_to_exitcode(result[1])
                 if result[0] == self._process.pid:
                     self._process.returncode = exit_status
                 elif exit_status < 0 and -exit_status != signal.SIGPIPE:
-                    self._last_orphan_signal = -exit_status
+                    self._orphan_signals.add((result[0], -exit_status))
         except ChildProcessError:
             self._has_children = False
+        if self._process.returncode is None:
+            self._running_at = polled_at
+            self._orphan_signals.clear()
+        return has_reaped
 
     def wait_for_children(self, timeout: float) -> None:
         deadline = time.monotonic() + timeout
@@ -216,21 +239,39 @@ class _RunningCommand:
         while not self._has_children and self.handle_events(0):
             pass
 
-    def wait_for_descendants(self, request: CommandRequest, check_lease: Callable[[CommandRequest], None]) -> None:
-        """Raise unless every descendant of a successful command ends by itself, or is a known daemon or `sleep`."""
+    def _drain_descendants(self) -> set[tuple[int, int]]:
+        """Wait for up to `DRAIN_TIMEOUT`. Return the ids and signals that count as the command's own `kill $!`."""
+        sent_signals = _find_pending_signals()
+        self._reap_children()
+        sent_signals |= self._orphan_signals
+        # After a stall of this process, they may have been sent long after the command's exit.
+        is_timely = time.monotonic() - self._running_at < DRAIN_TIMEOUT
         self.wait_for_children(DRAIN_TIMEOUT)
-        # The command has killed the earlier ones itself, as with `kill $!`.
-        self._last_orphan_signal = 0
+        # A handler may raise a termination request again, or forward it to its children.
+        requests = {item for item in sent_signals | self._orphan_signals if item[1] in _TERMINATION_SIGNALS}
+        return requests | sent_signals if is_timely else requests
+
+    def wait_for_descendants(self, request: CommandRequest, check_lease: Callable[[CommandRequest], None]) -> int:
+        """Wait until every descendant of a successful command has ended, or is a known daemon or `sleep`, or raise.
+
+        Return the number of a signal that has killed one although the command has not sent it, or else 0.
+        """
+        expected_signals = self._drain_descendants()
+        if self._process.returncode:
+            return 0
         private_directory = os.path.realpath(request.directory) if request.is_directory_private else None
         remaining_time = DESCENDANT_TIMEOUT
         cpu_times: dict[int, int] = {}
-        while self._has_children and not self._process.returncode:
+        while self._has_children and self._orphan_signals <= expected_signals:
             process_ids = [item for item in list_descendants(os.getpid()) if get_program_name(item) != "sleep"]
             writer_ids = [item for item in process_ids if _may_write(item, self._stdout_name, private_directory)]
             previous_times, cpu_times = cpu_times, {item: _read_cpu_time(item) for item in process_ids}
             writer_ids += [item for item in process_ids if cpu_times[item] != previous_times.get(item)]
             if not writer_ids and (remaining_time <= 0 or all(map(_is_daemon, process_ids))):
-                return
+                # A child that exits during the scan looks idle, and the scan misses its children.
+                if self._reap_children():
+                    continue
+                break
             if remaining_time <= 0:
                 raise ShareError(
                     "background_process",
@@ -240,11 +281,20 @@ class _RunningCommand:
             check_lease(request)
             self.wait_for_children(_POLL_INTERVAL)
             remaining_time -= _POLL_INTERVAL * (not any(map(_waits_for_mount, process_ids)))
-            if self._last_orphan_signal:
-                raise ShareError(
-                    "background_process",
-                    f"signal {self._last_orphan_signal} killed a background process after the command had exited",
-                )
+        return max((number for _, number in self._orphan_signals - expected_signals), default=0)
+
+
+def _find_pending_signals() -> set[tuple[int, int]]:
+    """Return pairs of a descendant's id and a signal. An unhandled, fatal signal stays pending during the exit."""
+    signals: set[tuple[int, int]] = set()
+    while True:
+        previous_count = len(signals)
+        for process_id in list_descendants(os.getpid()):
+            mask = int(read_named_fields(process_id, "status").get(b"ShdPnd", b"0"), 16)
+            signals |= {(process_id, bit + 1) for bit in range(mask.bit_length()) if mask >> bit & 1}
+        # A scan misses the children of a process that exits during it.
+        if len(signals) == previous_count:
+            return signals
 
 
 def _is_daemon(process_id: int) -> bool:
