@@ -4,8 +4,9 @@
 
 **Symptom.** A correct job fails after a loss, until it is retried.
 
-**Cause.** A log looks like a result, and `ftruncate(fd, 0)` does not clear `stale_writers`.
+**Cause.** A log looks like a result, and `ftruncate(fd, 0)` did not clear `stale_writers`.
 
-**Fix.** None was tried. Without the check, rows are doubled silently.
+**Fix.** A truncation to 0 bytes clears them. The log case is open: without the check, rows are doubled silently.
 
-**Test.** `test_lost_task_may_append_to_its_log`.
+**Test.** `test_rerun_may_append_to_a_file_without_results_of_its_earlier_run`, and the expected failure
+`test_lost_task_may_append_to_its_log`.

@@ -40,9 +40,10 @@ def run_with_supervisor_loss(testbed, script, directory):
 
 
 @mark_known_bug("R13-4")
-def test_lost_task_does_not_repeat_an_append_under_a_lock(testbed, tmp_path):
-    status = run_with_supervisor_loss(testbed, "flock rows.lock sh -c 'echo {index} >> .rows'", tmp_path)
-    rows = (tmp_path / ".rows").read_text().split()
+def test_lost_task_does_not_repeat_an_append_by_a_seek(testbed, tmp_path):
+    script = "echo {index} | dd of=rows bs=1 seek=$(cat rows | wc -c) conv=notrunc"
+    status = run_with_supervisor_loss(testbed, script, tmp_path)
+    rows = (tmp_path / "rows").read_text().split()
     check_promise(status.state != "completed" or len(rows) == 2, f"completed with the rows {rows}")
 
 

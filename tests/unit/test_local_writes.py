@@ -17,6 +17,7 @@ import msgspec
 import pytest
 
 from costage.agent.compute.directories import read_outcome
+from costage.testbed import wait_until
 from costage.worker import collisions, write_tracer
 from costage.worker.errors import ShareError
 from costage.worker.inotify import IN_ACCESS, IN_MODIFY, Inotify
@@ -82,7 +83,9 @@ class TracedJob:
 
 
 @pytest.fixture
-def job(tmp_path):
+def job(tmp_path, monkeypatch):
+    # A stall can keep a file open for longer than the default. A test of the timeout sets its own.
+    monkeypatch.setattr(collisions, "CLOSE_TIMEOUT", 60)
     yield (job := TracedJob(tmp_path))
     for worker in job.workers:
         os.kill(worker.reaper_id, signal.SIGKILL)
@@ -152,6 +155,14 @@ def test_tasks_may_share_a_directory(job, script, is_concurrent):
 def test_tasks_may_overwrite_a_pid_file_that_is_not_read_back(job, script, is_concurrent):
     job.original_digests = {} if is_concurrent else None
     assert job.run_attempt(script, is_concurrent=is_concurrent) == ["", ""]
+
+
+def test_finished_task_has_no_open_file_although_its_close_is_unrecorded(job, monkeypatch):
+    monkeypatch.setattr(collisions, "CLOSE_TIMEOUT", 0.1)
+    monkeypatch.setattr(write_tracer.WriteTracer, "_watch_descriptors", lambda _: None)
+    script = "touch log; flock log $PYTHON -c \"file = open('log', 'r+'); file.seek(0, 2); file.write('$I')\""
+    assert job.run_attempt(script) == ["", ""]
+    assert (job.directory / "log").read_text() == "01"
 
 
 @pytest.mark.parametrize("original_digests", [None, {}])
@@ -365,6 +376,34 @@ def test_reading_events_ends_although_the_queue_refills(tmp_path):
         assert len([add_events() for _ in itertools.islice(inotify.iterate_events(), 5000)]) == 4000
 
 
+@pytest.mark.parametrize(
+    "script",
+    [
+        "flock rows.lock sh -c 'echo $I >> .rows'",
+        "flock rows.lock sh -c 'echo $I >> ../unrelated/rows'",
+        "exec >> .rows; flock 1; echo $I",
+        "test ! -e rows || truncate -s 2 rows; echo $I >> rows",
+    ],
+)
+def test_rerun_repeats_no_append_under_a_lock_or_after_a_partial_truncation(job, script):
+    assert job.run_attempt(script, [0], retry_id="") == [""]
+    assert job.run_attempt(script, [0], attempt=1, retry_id="") == ["output_failed"]
+
+
+def test_late_close_of_an_earlier_attempt_makes_no_new_data_stale(job, monkeypatch):
+    def record_closes(tracer, open_files, record=write_tracer.WriteTracer._record_closes):
+        if tracer._records.attempt:
+            return record(tracer, open_files)
+        wait_until((job.directory / "appended").exists, 600)
+        record(tracer, open_files)
+        (job.directory / "closed").touch()
+
+    monkeypatch.setattr(write_tracer.WriteTracer, "_record_closes", record_closes)
+    assert job.run_attempt("echo 1 >> rows", [0], retry_id="") == [""]
+    script = "echo 1 > rows; mkdir appended; until test -e closed; do sleep 0.01; done; echo 2 >> rows"
+    assert job.run_attempt(script, [0], attempt=1, retry_id="") == [""]
+
+
 def test_rerun_repeats_an_append_only_after_a_retry(job):
     assert job.run_attempt("echo $I >> rows", retry_id="") == ["", ""]
     for attempt in (1, 2):
@@ -378,6 +417,8 @@ def test_rerun_repeats_an_append_only_after_a_retry(job):
     [
         "echo header > rows-$I; echo 1 >> rows-$I",
         "rm -f rows-$I; echo 1 >> rows-$I; echo 2 >> rows-$I",
+        "echo header | sort -o rows-$I; echo 1 >> rows-$I",
+        "(flock 9; echo $$ >&9) 9>> rows.lock",
         "exec >> rows; test $I = 0 -o -e lost; echo $I; echo $I >> rows",
         "echo $I | TMPDIR=$PWD/../unrelated tee -a ../unrelated/log",
     ],

@@ -123,7 +123,8 @@ class TaskWrites:
     def _find_concurrent_writers(self, record: FileRecord, path: str, mode: WriteMode) -> set[int]:
         keeps_content = mode in (WriteMode.APPEND, WriteMode.UPDATE)
         tasks = {index for index, appends in record.open_tasks.items() if not (appends and keeps_content)}
-        tasks.discard(self._index)
+        # A close is recorded late, or never if its reaper has exited.
+        tasks = set(filter(self._records.is_running, tasks - {self._index}))
         is_exempt = tasks and (
             self.classify_file(path) is FileKind.CACHE or (keeps_content and _is_sqlite_database(path))
         )
@@ -188,11 +189,11 @@ class TaskWrites:
             size = _read_size(path)
         if size != record.size:
             record.size, record.idle_writers = size, b""
-        is_discarded = not size or mode in (WriteMode.REPLACE, WriteMode.REMOVE)
+        is_discarded = not size or mode in (WriteMode.REPLACE, WriteMode.REMOVE) or operation.flags & os.O_TRUNC
         record.stale_writers = b"" if is_discarded else subtract_task_set(record.stale_writers, record.idle_writers)
         if mode is not WriteMode.APPEND:
             return
-        if not subtract_task_set(self._own_task, record.stale_writers) and self.classify_file(path) is FileKind.RESULT:
+        if not subtract_task_set(self._own_task, record.stale_writers) and self._may_hold_rows(path):
             raise ShareError(
                 "output_failed",
                 f"the task runs again after a loss, and would repeat its appends to {self.format_name(path)!r}: "
@@ -201,6 +202,11 @@ class TaskWrites:
             )
         if subtract_task_set(self._own_task, record.writers):
             record.idle_writers = unite_task_sets(record.idle_writers, self._own_task)
+
+    def _may_hold_rows(self, path: str) -> bool:
+        """A lock permits its holder's overwrite, but does not make a repeated append harmless."""
+        is_lock_file = LOCK_NAME.search(path) and self._records.was_locked(path)
+        return not is_lock_file and self._tree.classify_file(path, self._process_id) is FileKind.RESULT
 
     def _protect_content(self, record: FileRecord, operation: FileOperation, writers: bytes, is_open: bool) -> None:
         path, is_update = operation.path, operation.mode is WriteMode.UPDATE

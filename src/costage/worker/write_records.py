@@ -136,8 +136,11 @@ class WriteRecords:
         record.overwritten_tasks.clear()
 
     @contextlib.contextmanager
-    def lock_record(self, path: str) -> Iterator[FileRecord]:
-        """Yield the record of `path`, and save its changes. This excludes other threads, processes and machines."""
+    def lock_record(self, path: str, inherits: bool = True) -> Iterator[FileRecord]:
+        """Yield the record of `path`, and save its changes. This excludes other threads, processes and machines.
+
+        Unless `inherits`, another attempt's record stays unchanged, and an empty one is yielded.
+        """
         record_path = self._get_record_path(path)
         while True:
             with open(os.open(record_path, os.O_RDWR | os.O_CREAT, 0o600), "rb") as file:
@@ -146,6 +149,9 @@ class WriteRecords:
                 line = file.readline()
                 record = msgspec.json.decode(line, type=FileRecord) if line else FileRecord(self.attempt)
                 if record.attempt != self.attempt:
+                    if not inherits:
+                        yield FileRecord(self.attempt)
+                        return
                     self._inherit_record(record)
                 record.retry_id = self._retry_id
                 yield record

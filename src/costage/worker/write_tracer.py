@@ -279,7 +279,8 @@ class WriteTracer:
             appends = descriptors.get((status.st_dev, status.st_ino)) if status else None
             if appends is False:
                 continue
-            with self._records.lock_record(path) as record:
+            # The next attempt may have started, and would take its own data for that of a lost run.
+            with self._records.lock_record(path, inherits=False) as record:
                 if self._open_files.get((path, task_index)) is not token:
                     continue
                 self._in_place_files.discard((path, task_index))
