@@ -1,5 +1,6 @@
 """A job's worker: it reads at its reserved rate, records each read and notice, and saves an output."""
 
+import importlib
 import itertools
 import json
 import logging
@@ -18,6 +19,7 @@ from tests.history.scenario import Scenario
 
 READ_SIZE = 2**19
 OUTPUT_SIZE = 3000
+READ_MODULE = "costage.client.read.file"
 
 
 class NoticeHandler(logging.Handler):
@@ -91,6 +93,9 @@ def run_worker(history_directory, behavior, file_list=None):
     paths = paths[index % len(paths) :] + paths[: index % len(paths)]
     name, rate = behavior["interface"], behavior["rate"]
     interface = MountInterface(find_mount_point(file_list)) if file_list else INTERFACES[name]()
+    # The first open would import these, which takes over a second on a busy machine and is no wait for data.
+    for module_name in {"python": [READ_MODULE], "fsspec": [READ_MODULE, "costage.access.filesystem"]}.get(name, ()):
+        importlib.import_module(module_name)
     exit_status = 1
     with recorder.record_operation("worker", job=job_id, index=index, rate=rate) as result:
         if not read_at_rate(recorder, name, interface, paths, rate, duration):

@@ -64,6 +64,13 @@ def test_slow_consumer_greedy_reader_and_short_stall_get_no_notice(phases):
     assert find_first_notice(phases) == (None, None)
 
 
+@pytest.mark.parametrize("start_time", [30.0, 30.1, 30.2, 30.3, 30.4])
+@pytest.mark.parametrize(("wait_time", "expected_code"), [(5.1, "starved"), (4.9, None)])
+def test_wait_before_a_burst_counts_in_full(start_time, wait_time, expected_code):
+    _, notice = find_first_notice([(start_time, 1, 0), (wait_time, 0, 1), (STEP, 50, 0), (20, 1, 0)])
+    assert (notice and notice.reason_code) == expected_code
+
+
 def test_lasting_shortfall_lowers_the_rate_to_the_sustainable_one():
     noticed_at, notice = find_first_notice([(200, 0.7, 0.3)])
     assert notice.kind is NoticeKind.RATE_REDUCED
@@ -186,6 +193,38 @@ def test_window_that_ended_between_two_samples_is_checked():
         assert meter.find_violation(index * STEP, totals, RATE) is None
     totals[0] += 1
     assert meter.find_violation(27.0, totals, RATE).kind is NoticeKind.REVOKED
+
+
+def find_notice_for_reads(start_time, reads, cause, latency=0.0):
+    """Return the first notice for `(wait time, seconds of RATE received at its end)` reads, sampled on time."""
+    meter, recorder = RateMeter(), WaitRecorder(Counters())
+    pending_reads, wait = list(reads), None
+    for index in range(1, 3000):
+        now = index / 100
+        if wait and now >= wait.started_at + pending_reads[0][0] - 0.001:
+            recorder.end_wait(now, wait)
+            recorder.record_bytes(now, int(pending_reads.pop(0)[1] * RATE), RATE)
+            wait = None
+        if not wait and pending_reads and now >= start_time:
+            recorder.begin_wait(now, wait := Wait(cause, now, latency, str))
+        if index % 10 == 0:
+            recorder.update_counters(now)
+        if notice := meter.find_violation(now, recorder.counters.totals, RATE):
+            return notice
+    return None
+
+
+@pytest.mark.parametrize("start_time", [1.0, 1.06, 1.12, 1.18, 1.24])
+class TestWindowsBetweenSamples:
+    @pytest.mark.parametrize(("wait_time", "expected_code"), [(10.02, "starved"), (9.4, None)])
+    def test_first_window_starts_with_a_delayed_lookup(self, start_time, wait_time, expected_code):
+        notice = find_notice_for_reads(start_time, [(wait_time, 30)], Cause.LOOKUP, latency=0.5)
+        assert (notice and notice.reason_code) == expected_code
+
+    @pytest.mark.parametrize(("wait_time", "expected_code"), [(10.02, "starved"), (9.7, None)])
+    def test_window_between_two_bursts_is_checked(self, start_time, wait_time, expected_code):
+        notice = find_notice_for_reads(start_time, [(1, 30), (wait_time, 30)], Cause.DATA)
+        assert (notice and notice.reason_code) == expected_code
 
 
 def test_lag_counts_only_waits_that_processing_does_not_hide_and_decays():

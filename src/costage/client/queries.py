@@ -11,7 +11,7 @@ from concurrent.futures import Future
 
 from costage.client.reservation_monitor import UPDATE_INTERVAL, get_monitor
 from costage.client.session import Session, current_caller_check
-from costage.client.starvation import Cause
+from costage.client.starvation import LOOKUP_LATENCY, Cause
 from costage.client.wait_recorder import Wait
 from costage.client.worker_share import is_share_path
 from costage.model.errors import CostageError, CostageTimeoutError, UnavailableError
@@ -19,8 +19,6 @@ from costage.model.paths import is_output_path
 from costage.protocol.rpc_base import ReplyT, Request
 
 _ATTEMPT_TIMEOUT = 30.0
-_LOOKUP_LATENCY = 0.5
-"""A healthy agent answers within this time, also if it must ask etcd or the broker at another site."""
 
 _logger = logging.getLogger(__name__)
 
@@ -28,7 +26,7 @@ _logger = logging.getLogger(__name__)
 def build_lookup_wait(path: str, describe_wait: Callable[[], str]) -> Wait:
     # A save begins with lookups of its name, and must outlast an outage of etcd without a revocation.
     cause = Cause.UNRESERVED if is_output_path(path) and not is_share_path(path) else Cause.LOOKUP
-    return Wait(cause, time.monotonic(), _LOOKUP_LATENCY, describe_wait)
+    return Wait(cause, time.monotonic(), LOOKUP_LATENCY, describe_wait)
 
 
 def run_query(session: Session, request: Request[ReplyT], path: str, timeout: float | None = None) -> ReplyT:

@@ -13,6 +13,8 @@ STARVATION_FRACTION = 0.5
 SHORTFALL_WINDOW = 60.0
 SHORTFALL_FRACTION = 0.9
 SAMPLE_INTERVAL = 0.25
+LOOKUP_LATENCY = 0.5
+"""A healthy agent answers within this time, also if it must ask etcd or the broker at another site."""
 
 
 class Cause(enum.IntEnum):
@@ -39,7 +41,7 @@ _DESCRIPTIONS = {
     Cause.UNRESERVED: "a path outside the job's dataset, which has no reservation without --secondary",
 }
 _REASON_CODES = {Cause.ROUND_TRIP: "round_trips", Cause.UNRESERVED: "unreserved_read"}
-_SAMPLE_COUNT = round(SHORTFALL_WINDOW / SAMPLE_INTERVAL) + 1
+_SAMPLE_COUNT = round(SHORTFALL_WINDOW / SAMPLE_INTERVAL) + 2
 _SAMPLE = struct.Struct(f"{TOTAL_COUNT}d")
 _FIRST_NUMBER, _LAST_NUMBER, _RATE, _RATE_NUMBER, _WARNING_NUMBER, _WARNING_INTERVAL = range(6)
 """The indexes of the state. A sample's number is its monotonic time divided by `SAMPLE_INTERVAL`."""
@@ -106,18 +108,25 @@ class RateMeter:
         state[_LAST_NUMBER] = number
         # The first window starts at the first read or delayed lookup. A program may open a file long before that.
         if not any(value for index, value in enumerate(totals) if index != Cause.ROUND_TRIP):
-            state[_FIRST_NUMBER] = number
+            # The current round trip may be the beginning of that lookup.
+            wait_sample_count = round(LOOKUP_LATENCY / SAMPLE_INTERVAL) if increments[Cause.ROUND_TRIP] else 0
+            state[_FIRST_NUMBER] = max(state[_FIRST_NUMBER], number - wait_sample_count)
 
     def _check_window(
         self, rate: float, end_number: int, window: float, fraction: float, get_detail: Callable[[float, Cause], str]
     ) -> Notice | None:
-        """Return a notice if waiting kept the worker below `fraction` of `rate` for `window` seconds."""
+        """Return a notice if waiting kept the worker below `fraction` of `rate` for `window` seconds.
+
+        It covers every window that ends between the samples `end_number - 1` and `end_number`: it counts the bytes
+        that all of them contain, and the waits that any of them contains.
+        """
         start_number = end_number - round(window / SAMPLE_INTERVAL)
-        if start_number < max(self._state[_FIRST_NUMBER], self._state[_LAST_NUMBER] + 1 - _SAMPLE_COUNT):
+        if start_number < max(self._state[_FIRST_NUMBER], self._state[_LAST_NUMBER] + 2 - _SAMPLE_COUNT):
             return None
-        totals = subtract_totals(self._get_sample(end_number), self._get_sample(start_number))
-        received_rate, wait_fraction = totals[0] / window, min(sum(totals[1:]) / window, 1.0)
-        if received_rate >= fraction * rate or wait_fraction <= 1 - fraction:
+        totals = subtract_totals(self._get_sample(end_number), self._get_sample(start_number - 1))
+        read_size = self._get_sample(end_number - 1)[0] - self._get_sample(start_number)[0]
+        received_rate, wait_fraction = read_size / (window - SAMPLE_INTERVAL), min(sum(totals[1:]) / window, 1.0)
+        if read_size >= fraction * rate * window or wait_fraction <= 1 - fraction:
             return None
         groups = FAULT_CAUSES, (Cause.ROUND_TRIP,), (Cause.UNRESERVED,)
         cause = max(max(groups, key=lambda causes: sum(totals[each] for each in causes)), key=totals.__getitem__)
