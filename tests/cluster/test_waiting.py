@@ -39,13 +39,24 @@ with contextlib.suppress(urllib.error.HTTPError):
     urllib.request.urlopen(request, context=session.get_ssl_context())
 """
 TIMED_READER = f"""
-import time, costage
+import pathlib, time, costage
+def get_runnable_time():
+    path = pathlib.Path("/proc/thread-self/schedstat")
+    return time.thread_time() + (int(path.read_text().split()[1]) / 1e9 if path.exists() else 0)
 with costage.open("{PATHS[0]}") as file:
-    start = time.time()
+    initial_time, start = get_runnable_time(), time.time()
     file.read()
-    print(start, time.time(), flush=True)
+    print(start, time.time(), get_runnable_time() - initial_time, flush=True)
 """
-CAT_LOOP = f"while true; do {COSTAGE} cat {PATHS[0]} >/dev/null || exit; done"
+"""Prints the start and end of a read, and the seconds in which its thread used or waited for a CPU instead of data."""
+CAT_LOOP = f"""
+import os, sys, costage.cli.cat, costage.cli.main, costage.client.read.file
+while os.fork():
+    if os.wait()[1]:
+        sys.exit(1)
+sys.exit(costage.cli.main.run_command_line(["cat", "{PATHS[0]}"]))
+"""
+"""Forks each `cat`, because on a busy machine its imports would take longer than its waits."""
 
 
 @pytest.fixture(scope="module")
@@ -117,7 +128,8 @@ def jobs(testbed, tmp_path_factory):
     directory = tmp_path_factory.mktemp("jobs")
     testbed.faults.fail_drive("drive-0", stalled=True)
     commands = {
-        "paused_mount": f"head -c 1 {{file}}; echo $$ >{directory}/mount; sleep 2; cat {{file}} >/dev/null",
+        "paused_mount": f"head -c 1 {{file}}; echo $$ >{directory}/mount; "
+        f"until [ -e {directory}/paused ]; do sleep 0.1; done; cat {{file}} >/dev/null",
         "paused_supervisor": f"echo $$ >{directory}/supervisor; sleep 100",
         "paused_worker": "kill -STOP $$",
         "unreserved": ": {file_list}; cat $COSTAGE_MOUNT/data/friend",
@@ -130,6 +142,7 @@ def jobs(testbed, tmp_path_factory):
     job_ids = submit_jobs(testbed, remote_commands, "remote") | submit_jobs(testbed, commands)
     find_supervisor(directory / "supervisor").suspend()
     next(child for child in find_supervisor(directory / "mount").children(True) if "mount" in child.cmdline()).suspend()
+    (directory / "paused").touch()
     yield job_ids
     testbed.faults.repair_drive("drive-0")
 
@@ -175,13 +188,15 @@ def slowed_jobs(testbed, tmp_path_factory):
     def run_loop_in_reservation():
         reservation = costage.Client().reserve("/data/run", workers=1, rate="50MB/s", time="10m")
         environment = os.environ | {"BEARER_TOKEN": reservation.storage_options["token"]}
-        subprocess.run(["timeout", str(NOTICE_TIMEOUT), "sh", "-c", CAT_LOOP], env=environment)
+        wait_until(marker_path.exists, 60)
+        subprocess.run(["timeout", str(NOTICE_TIMEOUT), "sh", "-c", cat_loop], env=environment)
         return reservation.release()
 
     names = [process.name for process in testbed.list_processes("blockserver", "east")]
     marker_path = tmp_path_factory.mktemp("jobs") / "slowed"
-    script = f"until [ -e {marker_path} ]; do sleep 0.1; done; cat {{file}} >/dev/null"
-    job_ids = submit_jobs(testbed, {"cat_loop": CAT_LOOP, "each_file": script}, rate="50MB/s")
+    prefix = f"until [ -e {marker_path} ]; do sleep 0.1; done; exec >/dev/null;"
+    cat_loop = f"{prefix} {sys.executable} -c '{CAT_LOOP}'"
+    job_ids = submit_jobs(testbed, {"cat_loop": cat_loop, "each_file": f"{prefix} cat {{file}}"}, rate="50MB/s")
     call = testbed.start_function("east", run_loop_in_reservation)
     testbed.run_function("east", wait_until, lambda: len(costage.Client().list_jobs(states=["running"])) == 3)
     for name in names:
@@ -219,12 +234,18 @@ def test_workers_near_the_threshold_are_revoked_if_their_own_timing_shows_starva
             testbed.faults.restore_server(name)
     for status in statuses:
         assert (status.state, status.reason_code) in (("completed", ""), ("revoked", "starved")), status
-        starts, ends = np.loadtxt(tmp_path / str(status.id), ndmin=2).T
+        lines = (tmp_path / str(status.id)).read_text().splitlines()
+        assert status.state == "revoked" or len(lines) == 10, status
+        if not lines:
+            # Overloaded servers prefer the earlier jobs, so one read can last a whole window.
+            assert status.ended_at - status.started_at > 10, status
+            continue
+        starts, ends, runnable_times = np.loadtxt(lines, ndmin=2).T
         # A revoked worker must have stopped reading within 2 s of a starved window.
         last_time = ends[-1] - 2 * (status.state == "revoked")
         for end in np.arange(starts[0] + 10, last_time, 0.1):
-            waits = np.maximum(np.minimum(ends, end) - np.maximum(starts, end - 10), 0)
-            assert waits.sum() < 5.5, status  # All ten reads together are less than half the rate for 10 s.
+            waits = np.maximum(np.minimum(ends, end) - np.maximum(starts, end - 10) - runnable_times, 0)
+            assert waits.sum() < 5.25, status  # All ten reads together are less than half the rate for 10 s.
 
 
 def test_lookups_wait_without_agents_and_a_job_gets_its_notice(testbed, tmp_path):
