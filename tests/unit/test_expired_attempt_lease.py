@@ -6,8 +6,26 @@ from unittest.mock import Mock
 
 import pytest
 
+from costage.agent.compute.tracker import Attempt, _decide_outcome, _decide_task_outcome
+from costage.model.jobs import RevokePolicy
 from costage.worker import lease
+from costage.worker.job_directory import ShareResult
 from tests.unit.test_local_writes import job  # noqa: F401
+
+
+@pytest.mark.parametrize("policy", RevokePolicy)
+def test_kill_for_an_expired_lease_revokes_a_job_without_tasks(policy):
+    failures = [ShareResult(0, "terminated", "SIGTERM"), ShareResult(1, "site_unreachable", "no broker")]
+    outcome = _decide_outcome(Attempt(1, 0, 0.0, policy, share_indexes=(0, 1, 2)), failures, None)
+    assert (outcome.state, outcome.reason_code) == ("revoked", "site_unreachable")
+    assert outcome.failed_worker_indexes == (0, 1)
+    assert outcome.reason.endswith("worker 1: no broker")
+
+
+def test_kill_for_an_expired_lease_queues_the_tasks_of_a_job_again():
+    attempt = Attempt(1, 0, 0.0, RevokePolicy.STOP, share_indexes=(0, 1), max_width=1)
+    outcome = _decide_task_outcome(attempt, [ShareResult(1, "site_unreachable", "no broker")], None, {0, 1})
+    assert outcome.reason_code == "tasks_lost"
 
 
 def test_expiry_is_noticed_within_300_milliseconds(tmp_path, monkeypatch):
@@ -20,7 +38,8 @@ def test_expiry_is_noticed_within_300_milliseconds(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("setup", "expected_code"), [("true", ""), ("exec 3> log", "workers_lost"), ("exec 3< .; flock 3", "workers_lost")]
+    ("setup", "expected_code"),
+    [("true", ""), ("exec 3> log", "site_unreachable"), ("exec 3< .; flock 3", "site_unreachable")],
 )
 def test_expired_lease_delays_a_write_and_kills_a_task_with_an_open_file(job, monkeypatch, setup, expected_code):  # noqa: F811
     def check_expiry(attempt_lease):

@@ -13,7 +13,8 @@ import msgspec
 from costage.model.shares import list_placeholders
 
 STREAMS = ("stdout", "stderr")
-LOSS_CODES = ("workers_lost", "terminated", "mount_failed")
+LEASE_EXPIRED_CODE = "site_unreachable"
+LOSS_CODES = ("workers_lost", "terminated", "mount_failed", LEASE_EXPIRED_CODE)
 """Failures of a task that its command did not cause."""
 _MAX_GATEWAYS_LENGTH = 1 << 16
 

@@ -25,6 +25,7 @@ from costage.model.processes import (
     read_stat_fields,
 )
 from costage.worker.errors import ShareError
+from costage.worker.job_directory import LEASE_EXPIRED_CODE
 from costage.worker.lease import AttemptLease
 from costage.worker.log import ErrorLog, OutputLog
 from costage.worker.mount import MOUNT_PREFIX
@@ -136,7 +137,7 @@ class Reaper:
             self._tracer.holds_shared_file() if self._tracer else not request.is_directory_private
         ):
             raise ShareError(
-                "workers_lost",
+                LEASE_EXPIRED_CODE,
                 "the command was killed to protect the next attempt's local files, because its agent had reached no "
                 "broker for nearly server_lost_timeout",
             )

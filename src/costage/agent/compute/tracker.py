@@ -25,7 +25,7 @@ from costage.model.jobs import (
 from costage.model.state import Change, ClusterState
 from costage.model.tasks import count_tasks, decode_task_set, encode_task_set, list_unfinished_tasks, subtract_task_set
 from costage.protocol.service_api import JobReport
-from costage.worker.job_directory import LOSS_CODES, ShareResult
+from costage.worker.job_directory import LEASE_EXPIRED_CODE, LOSS_CODES, ShareResult
 
 MAX_NOTICE_COUNT = 32
 MAX_WARNING_COUNT = 8
@@ -367,10 +367,14 @@ def _decide_outcome(attempt: Attempt, failures: list[ShareResult], interruption:
     elif failures and interruption:
         state, reason_code, reason = interruption.state, interruption.reason_code, interruption.reason
     elif failures:
-        state, reason_code = JobState.FAILED, failures[0].reason_code[:64]
+        state, failure = JobState.FAILED, failures[0]
+        # The broker revokes such a job too, if the site stays silent.
+        if not attempt.max_width and (expired := [each for each in failures if each.reason_code == LEASE_EXPIRED_CODE]):
+            state, failure = JobState.REVOKED, expired[0]
+        reason_code = failure.reason_code[:64]
         unit = "task" if attempt.max_width else "worker"
         reason = f"{len(failures)} of {len(attempt.share_indexes)} {unit}s failed; "
-        reason += f"{unit} {failures[0].index}: {failures[0].reason[:MAX_REASON_LENGTH]}"
+        reason += f"{unit} {failure.index}: {failure.reason[:MAX_REASON_LENGTH]}"
     failed_indexes = tuple(failure.index for failure in failures)
     finished_tasks = encode_task_set(set(attempt.share_indexes).difference(failed_indexes))
     return JobReport(
