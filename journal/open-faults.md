@@ -73,8 +73,6 @@ None has a test yet.
 
 Models found these by reading, or saw them once. None has been tried.
 
-- On an overloaded host, a history's worker waited 9.1 s in its first open, caught up, and got no notice. It was below half of its rate
-  only in the 10 s windows that began within 0.2 s of that open, probably before its meter had started.
 - On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
 - `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` failed once, and its output is lost. It then passed over 60 times under load.
 
