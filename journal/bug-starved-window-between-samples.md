@@ -29,5 +29,6 @@ All are in `tests/cluster/test_waiting.py`.
 | --- | --- | --- |
 | Near the threshold | Overloaded servers prefer earlier jobs. The third got 839 kB/s and waited 98%, so it was rightly revoked before it had timed one read. | Such a job must be revoked, after a whole window. |
 | Near the threshold | The reader's timing included its CPU time and its wait for a CPU. | Both are subtracted, and the limit is lower. |
+| Near the threshold | After the slow servers of the previous test, its jobs could read from another site, and never waited. | It waits until the broker expects the full rate again. |
 | Paused mount | The test had 2 s to pause the mount. | The worker waits for the pause. |
 | Short processes | A `cat` had to wait longer than its imports took. | Each is forked after the imports. |

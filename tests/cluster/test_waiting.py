@@ -218,10 +218,19 @@ class TestSlowServers:
         assert "block servers" in status.reason
 
 
+def can_start_at_full_rate():
+    job = costage.Client().submit(
+        "/data/run", ["true"], site="east", workers=3, rate="50MB/s", time="10m", dry_run=True
+    )
+    return job.last_status.reason_code == "starting"
+
+
 def test_workers_near_the_threshold_are_revoked_if_their_own_timing_shows_starvation(testbed, tmp_path):
     """At 10%, the time that a process needs to start decides whether its worker waits for half of a window."""
     script = f"for _ in $(seq 10); do {sys.executable} -c '{TIMED_READER}' >>{tmp_path}/$COSTAGE_JOB_ID || exit; done"
     names = [process.name for process in testbed.list_processes("blockserver", "east")]
+    # While the broker remembers slow servers from an earlier test, it lets new jobs read from another site.
+    testbed.run_function("east", wait_until, can_start_at_full_rate, 60, 0.5)
     for name in names:
         testbed.faults.slow_server(name, 0.1)
     try:
