@@ -12,6 +12,6 @@ selections until it is removed, renamed or replaced. `Output.inherited_results` 
 **Test.** `test_output_from_before_the_exclusion_of_one_file_of_its_task_refuses_a_selection`.
 
 **Cost.** The job's record has a new optional field. No record says which input an output came from, so the outputs of the task's other inputs are refused too
-if its next run skips them, as are the logs that it extends.
+if its next run skips them.
 
 **Limit.** An exclusion before the upgrade has no such record. If a replaced input has changed the job's shares, the new shares decide which tasks are recorded.

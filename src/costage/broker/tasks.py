@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.storage.outputs import OutputNames
-from costage.broker.storage.shared_files import plan_append_undo
+from costage.broker.storage.shared_files import plan_append_undo, select_updated_outputs
 from costage.broker.storage.uploads import UploadManager
 from costage.model.errors import AccessDeniedError, ConflictError, UnavailableError, UsageError
 from costage.model.identity import Identity
@@ -70,6 +70,8 @@ class TaskOutputs:
         checked_paths = paths if context.namespace.is_directory(directory) else paths[:1]
         replaced = [output for path in checked_paths if (output := self._names.check_name(identity, path, True))]
         for output in replaced:
+            self._names.check_task_overwrite(identity, index, output)
+        for output in replaced:
             self._names.move_aside(now, output, job.job_id)
         for output in outputs:
             self._uploads.publish_output(replace(output, task_index=index, renamed_at=now))
@@ -88,7 +90,9 @@ class TaskOutputs:
             except UnavailableError:
                 continue  # The recovery search may yet add a file of an earlier attempt.
             outputs = list(itertools.islice(context.namespace.iterate_outputs(directory, cursor), remaining_count))
-            self._names.move_superseded_outputs(now, select_superseded_outputs(context.state, job_id, outputs), job_id)
+            superseded_outputs = select_superseded_outputs(context.state, job_id, outputs)
+            superseded_outputs += select_updated_outputs(context.state, job_id, outputs)
+            self._names.move_superseded_outputs(now, superseded_outputs, job_id)
             if len(outputs) < remaining_count:
                 self._undo_appends(now, job_id)
                 del cursors[job_id]

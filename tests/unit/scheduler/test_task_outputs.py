@@ -607,7 +607,7 @@ def test_output_of_an_earlier_release_outside_the_job_directory_refuses_a_select
     assert select_skims(model) == [f"{ROOT}/skims/b"]
 
 
-@pytest.mark.parametrize("writer_kind", [None, "task", "user", "job"])
+@pytest.mark.parametrize("writer_kind", [None, "user", "job"])
 @pytest.mark.parametrize("options", [{"worker_count": 2}, {"files_per_task": 2}], ids=["shares", "tasks"])
 def test_output_from_before_the_exclusion_of_one_file_of_its_task_refuses_a_selection(
     create_model, options, writer_kind
@@ -624,13 +624,76 @@ def test_output_from_before_the_exclusion_of_one_file_of_its_task_refuses_a_sele
     attempt.save_file("skims/replaced", overwrite=True, task_index=1)
     # A later retry must not refuse what the task has saved after the exclusion.
     attempt = attempt.retry_tasks(1)
-    if writer_kind:
-        append_to_output(attempt, "skims/stale", 1)
     model.sites["east"].runs.clear()
     attempt.report_state(JobState.COMPLETED)
-    if writer_kind in ("user", "job"):
+    if writer_kind:
         append_as_other_writer(attempt, "skims/stale", writer_kind)
     with pytest.raises(ConflictError, match=r"task 1 of job 1 ran before the exclusion .*skims/stale"):
         select_skims(model)
     call_as_user(attempt).call(RemoveOutput(f"{ROOT}/skims/stale"))
     assert select_skims(model) == [f"{ROOT}/skims/{name}" for name in ("finished", "replaced")]
+
+
+@pytest.mark.parametrize("task_index", [0, 1])
+def test_task_that_has_lost_a_file_to_an_exclusion_does_not_extend_its_checkpoint(create_model, task_index):
+    model = create_model({"a": 4})
+    model.submit("/data/a", runtime=1000, worker_count=2)
+    (attempt := Attempt(model)).save_file("rows", task_index=task_index)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(0, 1))
+    model.call(RetryJob("1", exclude=("/data/a/0003",)), USER)
+    with pytest.raises(ConflictError, match="earlier run of task 1") if task_index else nullcontext():
+        append_to_output(Attempt(model), "rows", task_index)
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_retry_runs_all_tasks_again_after_an_input_has_moved_aside(model, is_queued):
+    attempt = Attempt(model)
+    output = attempt.save_file("1/1/calibration", task_index=1)
+    reader_id = model.submit("/data/a", secondary=(output.path,), worker_count=2, runtime=1000)
+    model.wait_for_state(reader_id, "running")
+    model.sites["east"].runs.clear()
+
+    def report_reader(state):
+        report = JobReport(reader_id, 0, state, finished_tasks=encode_task_set([0]))
+        model.call(AgentReport("east", 0, jobs=(report,)))
+
+    report_reader(JobState.FAILED if is_queued else JobState.RUNNING)
+    attempt.report_state(JobState.FAILED, reason_code=TASKS_LOST_CODE, failed_worker_indexes=(1,))
+    if is_queued:
+        model.call(RetryJob(str(reader_id)), USER)
+    model.core.handle_tick(model.now)
+    report_reader(JobState.FAILED)
+    assert model.get_job(reader_id).reason_code == "input_removed"
+    assert model.call(RetryJob(str(reader_id)), USER).completed_task_count == 0
+
+
+@pytest.mark.parametrize("added_size", [0, 100])
+def test_retry_moves_a_file_of_its_task_aside_after_a_users_update(model, added_size):
+    attempt = Attempt(model)
+    for index in range(2):
+        base = attempt.save_file(name := f"1/{index}/part", task_index=index)
+        fields = {"size": base.size + added_size, "expected_content_id": base.content_id}
+        call_as_user(attempt).save_file(name, overwrite=True, **fields)
+    attempt.retry_tasks(1)
+    assert list_names(model) == ["1/0/part", "earlier-attempts/1/0/1/part"]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_repetition_compares_the_inputs_that_remain(model, is_replaced):
+    writer = call_as_user(Attempt(model))
+    primary, secondary = (writer.save_file(name).path for name in ("primary", "secondary"))
+    options = {"secondary": (secondary,), "name": "merge", "worker_count": 1}
+    job_id = model.run_job(primary, **options).id
+    writer.call(RemoveOutput(secondary))
+    if is_replaced:
+        writer.save_file("primary", overwrite=True)
+    with pytest.raises(ConflictError, match="different input files") if is_replaced else nullcontext():
+        assert model.submit(primary, **options) == job_id
+
+
+def test_publication_does_not_displace_another_tasks_output(model):
+    (attempt := Attempt(model)).save_file("1/1/result", task_index=0)
+    with pytest.raises(ConflictError, match="the output of task 0"):
+        attempt.call(FinishTask(1, attempt.stage_files("1/1/result")))
+    assert (list_names(model), model.get_job(1).completed_task_count) == (["1/1/result"], 0)

@@ -17,6 +17,18 @@ _SESSION_VARIABLE = re.compile(
 _MAX_LISTED_VARIABLE_COUNT = 10
 
 
+def _resolve_remaining_files(context: BrokerContext, identity: Identity, spec: JobSpec) -> set[int]:
+    """Return the file ids of each of the job's paths that still matches a file."""
+    datasets, file_ids = context.state.datasets, set[int]()
+    for name in (*spec.dataset, *spec.secondary):
+        dataset = datasets.get(name)
+        for path in dataset.paths if dataset and all(map(identity.can_stat, dataset.paths)) else [name]:
+            with contextlib.suppress(PathNotFoundError):
+                files = context.namespace.resolve_dataset([path], identity, allow_incomplete=True)
+                file_ids.update(file.file_id for file in files)
+    return file_ids
+
+
 def check_repetition(context: BrokerContext, identity: Identity, spec: JobSpec, job: Job, status: JobStatus) -> str:
     """Raise ConflictError if `spec` asks for other work than `job` does. Return the note for the submitter."""
     conflict = f"the name {spec.name!r} already belongs to job {job.job_id}, which has"
@@ -25,14 +37,17 @@ def check_repetition(context: BrokerContext, identity: Identity, spec: JobSpec, 
         is_same = summarize_dataset(job.spec.dataset) == summarize_dataset(new) if field == "dataset" else old == new
         if field != "environment" and not is_same:
             raise ConflictError(f"{conflict} a different {field.replace('_', ' ')}")
-    # A script may have removed the inputs of a finished step before it is run again.
-    with contextlib.suppress(PathNotFoundError):
-        old_ids = {*job.file_ids, *(file.file_id for file in job.excluded_files)}
-        file_ids = old_ids and set(resolve_files(context.namespace, identity, spec).columns.rows["file_id"].tolist())
+    if old_ids := {*job.file_ids, *(file.file_id for file in job.excluded_files)}:
+        try:
+            file_ids = set(resolve_files(context.namespace, identity, spec).columns.rows["file_id"].tolist())
+            lost_ids = old_ids - file_ids
+        except PathNotFoundError:
+            # A script may have removed the inputs of a finished step before it is run again.
+            file_ids, lost_ids = _resolve_remaining_files(context, identity, spec), set()
         # A restore may have given the same ids to other files.
-        if status.has_lost_inputs:
+        if status.has_lost_inputs and file_ids:
             raise ConflictError(f"{conflict} input files that the restored backup lacks: use another name")
-        if file_ids != old_ids:
+        if lost_ids or file_ids - old_ids:
             new_count, lost_count = len(file_ids - old_ids), len(old_ids - file_ids)
             raise ConflictError(
                 f"{conflict} different input files: the dataset has since gained {new_count} and lost {lost_count}"

@@ -18,9 +18,11 @@ from costage.model.tasks import (
     count_tasks,
     decode_task_set,
     encode_task_set,
+    get_unfinished_tasks,
     list_original_indexes,
     list_unfinished_tasks,
     split_tasks,
+    subtract_task_set,
     unite_task_sets,
     update_excluded_tasks,
 )
@@ -107,6 +109,7 @@ def exclude_files(
         raise ConflictError(f"{remaining_count} input files of job {job.job_id} were removed, and are not excluded")
     removed_size = (job.total_size - sum(size_table.values())) // max(len(removed_ids), 1)
     sizes = [size_table.get(file_id, removed_size) for file_id in job.file_ids]
+    earlier_unfinished_tasks = get_unfinished_tasks(job, status)
     if has_unknown_shares := len(removed_ids) > 1 and not job.spec.files_per_task:
         # The shares depend on the sizes, of which only the sum is known.
         status = replace(status, finished_tasks=b"", worker_indexes=None, failed_worker_indexes=())
@@ -131,6 +134,10 @@ def exclude_files(
     original_indexes = [*list_original_indexes(job), *[None] * job.secondary_count]
     excluded = [ExcludedFile(original_indexes[index], job.file_ids[index], sizes[index]) for index in sorted(indexes)]
     reduced_tasks = encode_task_set(range(len(tasks)) if has_unknown_shares else changed_tasks)
+    # A checkpoint may count files, so these tasks, and finished ones that run again, must start from the beginning.
+    rerun_tasks = encode_task_set(set(range(len(tasks))).difference(finished_tasks, job.excluded_tasks))
+    reopened_tasks = unite_task_sets(reduced_tasks, subtract_task_set(rerun_tasks, earlier_unfinished_tasks))
+    status = replace(status, reopened_tasks=unite_task_sets(status.reopened_tasks, reopened_tasks))
     reduced_tasks = unite_task_sets(reduced_tasks, job.reduced_tasks.get(last_attempt, b""))
     job = replace(
         job,

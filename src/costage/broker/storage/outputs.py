@@ -115,10 +115,11 @@ class OutputNames:
             )
 
     def move_superseded_outputs(self, now: float, outputs: list[Output], job_id: int) -> None:
-        """Move `outputs` aside, and fail the running jobs that read one. Their workers have paths, not file ids."""
+        """Move `outputs` aside, and fail the started jobs that read one. Their workers have paths, not file ids."""
         state, paths = self._context.state, {output.file_id: output.path for output in outputs}
         for status in list(state.job_statuses.values()) if outputs else ():
-            if status.state is JobState.RUNNING and (file_ids := paths.keys() & state.jobs[status.job_id].file_ids):
+            has_started = status.state is JobState.RUNNING or (status.attempt and not status.state.is_final)
+            if has_started and (file_ids := paths.keys() & state.jobs[status.job_id].file_ids):
                 self._fail_job(status.job_id, f"job {job_id} runs the task again that saved {paths[min(file_ids)]}")
         for output in outputs:
             self.move_aside(now, output, job_id)

@@ -94,6 +94,14 @@ def _find_superseded_tasks(state: ClusterState, runs: tuple[TaskRuns, ...], job_
     return superseded_tasks
 
 
+def select_updated_outputs(state: ClusterState, job_id: int, outputs: list[Output]) -> list[Output]:
+    """Return those of `outputs` in which another writer has kept data of a superseded run of the job."""
+    # `plan_append_undo` decides about the files that the tasks share.
+    shared_paths = state.job_statuses[job_id].coupled_paths
+    others = (output for output in outputs if output.job_id != job_id and output.path not in shared_paths)
+    return [output for output in others if _find_superseded_tasks(state, output.task_runs, job_id)]
+
+
 def _describe_superseded_data(path: str, tasks: bytes) -> str:
     indexes = sorted(decode_task_set(tasks))
     names = ", ".join(map(str, indexes[:_MAX_NAMED_TASK_COUNT]))

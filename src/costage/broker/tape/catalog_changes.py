@@ -84,7 +84,9 @@ def update_replaced_inputs(namespace: Namespace, job: Job, status: JobStatus) ->
     namespace.require_segments(SegmentKind.FILES)
     namespace.require_segments(SegmentKind.OUTPUTS)
     # Tasks also open inputs by path, and another output may have the former path of a renamed one.
-    is_renamed = any(output.renamed_at > (status.ended_at or 0.0) for output in namespace.find_outputs(job.file_ids))
+    # A move that fails the job has the time of its end.
+    rename_times = filter(None, (output.renamed_at for output in namespace.find_outputs(job.file_ids)))
+    is_renamed = any(renamed_at >= (status.ended_at or 0.0) for renamed_at in rename_times)
     if not ((new_ids := namespace.catalog.find_replacement_ids(job.file_ids)) or is_renamed):
         return job, status
     file_ids = tuple(new_ids.get(file_id, file_id) for file_id in job.file_ids)
