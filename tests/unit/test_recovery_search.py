@@ -37,6 +37,7 @@ from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import TOMBSTONE_LIFETIME, InventoryPage, PieceInfo
 from costage.protocol.upload_api import ReserveUpload
 from costage.protocol.user_api import ListDirectory, RemoveOutput, RenameOutput
+from costage.store.backup import keep_present_reruns
 from costage.store.recovery import begin_recovery
 from costage.store.restored_outputs import keep_present_outputs
 from costage.store.restored_settings import keep_present_settings
@@ -140,6 +141,7 @@ class RestorableCluster(Cluster):
         present.time = self.now
         keep_present_settings(self.state, present if has_present_state else ClusterState())
         if has_present_state:
+            keep_present_reruns(self.state, present)
             missing_names = keep_present_outputs(self.state, present)
         begin_recovery(self.state, 2, self.now, missing_names)
         self.restart_broker()
@@ -625,6 +627,21 @@ def test_search_reopens_the_task_whose_output_has_lost_its_name(cluster, change)
     cluster.acknowledge_request(change)
     cluster.restore_backup(backup)
     assert cluster.state.job_statuses[1].removed_tasks == encode_task_set([0])
+
+
+@pytest.mark.parametrize("change", [RenameOutput(PATH, f"{PATH}2", False), RemoveOutput(PATH)])
+def test_restore_reopens_the_task_whose_output_has_lost_its_name_after_its_job_completed(cluster, change):
+    output, context = cluster.save_output("first"), cluster.core.context
+    context.apply(replace(output, job_id=1, task_index=0))
+    spec = JobSpec(kind=JobKind.COMPUTE, dataset=("/data",))
+    context.apply(Job(1, USER.user, spec, "east", 2, 1.0, 1.0, (7, 8), 2, cluster.now))
+    context.apply(status := JobStatus(1, JobState.FAILED, ended_at=cluster.now, finished_tasks=encode_task_set([0])))
+    backup = cluster.create_backup()
+    context.apply(replace(status, state=JobState.COMPLETED))
+    cluster.acknowledge_request(change)
+    for _ in range(2):
+        cluster.restore_backup(backup, has_present_state=True)
+        assert cluster.state.job_statuses[1].removed_tasks == encode_task_set([0])
 
 
 def test_listing_waits_for_an_output_that_has_moved_to_late_servers(cluster):

@@ -307,6 +307,8 @@ class JobStatus(Record, frozen=True):
     """The tasks that ended after a write over another task's local file, and were not seen to restore its content."""
     unreported_attempts: tuple[int, ...] = ()
     """The launched attempts whose `overwriting_tasks` no agent has reported."""
+    was_completed: bool = False
+    """A restore has undone the job's completion, after which nothing tracked the changes to its outputs."""
 
 
 class RecallCharge(Record, frozen=True):

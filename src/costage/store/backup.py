@@ -145,6 +145,7 @@ def keep_present_reruns(restored: ClusterState, present: ClusterState) -> None:
                 appending_tasks=unite_task_sets(status.appending_tasks, later.appending_tasks),
                 appended_paths=later.appended_paths or status.appended_paths,
                 last_lost_attempt=max(status.last_lost_attempt, later.last_lost_attempt, later.attempt),
+                was_completed=status.was_completed or later.was_completed or later.state is JobState.COMPLETED,
             )
             # After the restore of an older backup, a retry has moved the completed job's results aside.
             if (

@@ -697,3 +697,18 @@ def test_publication_does_not_displace_another_tasks_output(model):
     with pytest.raises(ConflictError, match="the output of task 0"):
         attempt.call(FinishTask(1, attempt.stage_files("1/1/result")))
     assert (list_names(model), model.get_job(1).completed_task_count) == (["1/1/result"], 0)
+
+
+def test_retry_of_a_completed_job_after_a_restore_does_not_repeat_an_append(model):
+    attempt = Attempt(model)
+    saved_status = replace(model.state.job_statuses[1], state=JobState.FAILED, ended_at=model.now)
+    attempt.save_file("rows", task_index=0)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.COMPLETED)
+    append_to_output(call_as_user(attempt), "rows")
+    present = Mock(jobs=dict(model.state.jobs), job_statuses=dict(model.state.job_statuses))
+    model.core.context.apply(saved_status)
+    keep_present_reruns(model.state, present)
+    model.call(RetryJob("1"), USER)
+    with pytest.raises(ConflictError, match="would count twice"):
+        append_to_output(Attempt(model), "rows", 0)

@@ -373,8 +373,11 @@ class PieceSearch:
         self._reopen_tasks(output)
 
     def _reopen_tasks(self, output: Output) -> None:
-        """`output` has lost its name. Only a restore with a complete present state knows which tasks that affects."""
-        if any(recovery.missing_names is not MissingNames.NONE for recovery in self._state.recoveries.values()):
+        """`output` has lost its name. A complete present state has recorded that, unless the job had completed."""
+        job_ids = filter(None, {output.job_id, *(run.job_id for run in output.task_runs)})
+        if any(recovery.missing_names is not MissingNames.NONE for recovery in self._state.recoveries.values()) or any(
+            status.was_completed for _, status in filter(None, map(self._context.namespace.find_job, job_ids))
+        ):
             record_removed_results(self._context, self._state.time, Identity(output.owner), [output])
 
     def _get_pending_output(self, file: Output | Replica) -> PendingOutput:

@@ -146,6 +146,11 @@ def require_counted_base(context: BrokerContext, identity: Identity, spec: Uploa
             f"{base.path} may be a copy of a file that the tasks shared in an earlier attempt, whose data would "
             "count twice: rename the file, and retry the job"
         )
+    if status.was_completed and not _collect_tasks(base_runs, job_id) and base.named_at >= job.submitted_at:
+        raise TaskOverwriteError(
+            f"{base.path} may have data of the job from before the restore, which would count twice: "
+            "rename the file, and retry the job"
+        )
     tasks = _find_superseded_tasks(state, base_runs, job_id)
     has_finished_run = subtract_task_set(tasks, status.reopened_tasks) != tasks
     if has_finished_run or (tasks and _is_shared(runs, job_id)):
