@@ -74,7 +74,10 @@ None has a test yet.
 Models found these by reading, or saw them once. None has been tried.
 
 - On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
-- `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` failed once, and its output is lost. It then passed over 60 times under load.
+- `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` failed once, and its output is lost. It then passed over 130 times, also with stalled
+  processes and in either order of its tasks. An earlier version needed task 0 to start first, which may have been the cause.
+- After the loss of all control state, the retry of a job that completed after the backup can repeat an append. After any restore of such a job, a file in its
+  directory that a user has since updated does not move aside. See [T18-4](bug-t18-1-t18-4-restore-of-a-completed-job.md).
 
 ## Checks
 
