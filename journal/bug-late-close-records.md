@@ -15,5 +15,5 @@
 
 **Test.** `test_finished_task_has_no_open_file_although_its_close_is_unrecorded` and `test_late_close_of_an_earlier_attempt_makes_no_new_data_stale`.
 
-A running task that stalls for 3 s with a shared file open still fails the other writer, as documented. The unit tests therefore
-set `CLOSE_TIMEOUT` to 60 s, except those of the timeout.
+A running task that stalls for 3 s with a shared file open still fails the other writer, as documented. Raising `CLOSE_TIMEOUT` to 60 s
+in the unit tests was undone: a reviewing model found that it hid late records.

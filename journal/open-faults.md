@@ -44,6 +44,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | local 3 | Tasks write different texts to one status file, or reuse a scratch file that is neither named so nor temporary. They fail, since [a result looks the same](bug-undeclared-and-read-results.md). The fix of K9 caused it. | `test_tasks_may_overwrite_a_status_file` |
 | R13-5 | A lost task appends to its log. It [fails until a retry](bug-r13-5-refused-appends.md). The fix of local 1 caused it. | `test_lost_task_may_append_to_its_log` |
 | R13-6 | Tasks reuse a file of which only the directory has a scratch name. They [fail](bug-r13-6-scratch-directories.md). The fix of K9 caused it. | `test_tasks_may_reuse_a_file_in_a_scratch_directory` |
+| local 5 | Concurrent tasks write their process ids to one file, and their reads are not traced. They fail, since [one may read it back](bug-r13-1-pid-file-read-back.md). The fix of R13-1 caused it. | `test_concurrent_tasks_may_share_a_pid_file` |
 | local 4 | Tasks on two machines use one node-local path, which has a single write record. A task that rewrites its own file fails. By the code, the other machine's write can also hide an overwrite. | `test_tasks_on_two_machines_may_use_equal_node_local_paths` |
 | K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
@@ -73,6 +74,7 @@ None has a test yet.
 
 Models found these by reading, or saw them once. None has been tried.
 
+- If a running task's reaper stalls for 3 s before it records a close, the file counts as open, and its next writer can fail.
 - On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
 - `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` failed once, and its output is lost. It then passed over 130 times, also with stalled
   processes and in either order of its tasks. An earlier version needed task 0 to start first, which may have been the cause.

@@ -15,6 +15,7 @@ from tests.known_bugs.support import (
     submit_script,
     wait_for_job,
 )
+from tests.unit.test_local_writes import BARRIER, OVERWRITTEN, job  # noqa: F401
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -62,10 +63,19 @@ def test_tasks_may_reuse_a_file_in_a_scratch_directory(testbed, tmp_path):
     check_promise(status.state == "completed", status.reason)
 
 
+@mark_known_bug("local 5")
+def test_concurrent_tasks_may_share_a_pid_file(job):  # noqa: F811
+    script = f"until test $I = 0 -o -e ready0; do sleep 0.01; done; echo $$ > shell-id; {BARRIER}"
+    reason_codes = job.run_attempt(script, is_concurrent=True)
+    assert set(reason_codes) <= {"", OVERWRITTEN}
+    check_promise(reason_codes == ["", ""], f"the tasks ended with {reason_codes}")
+
+
 @mark_known_bug("local 2")
-def test_task_does_not_save_a_touched_trial_result(testbed, tmp_path):
+@pytest.mark.parametrize("options", [{}, {"files_per_task": 1}])
+def test_task_does_not_save_a_touched_trial_result(testbed, tmp_path, options):
     (tmp_path / "trial.txt").write_text("100")
-    status = run_script(testbed, "echo 1 > own.txt; touch -m trial.txt", tmp_path, output="*.txt", files_per_task=1)
+    status = run_script(testbed, "echo 1 > own.txt; touch -m trial.txt", tmp_path, output="*.txt", **options)
     assert status.state == "completed"
     check_promise(read_output(testbed, f"/outputs/demo/{status.id}/0/trial.txt")[0] is None, "saved the trial's result")
 

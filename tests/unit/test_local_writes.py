@@ -83,9 +83,7 @@ class TracedJob:
 
 
 @pytest.fixture
-def job(tmp_path, monkeypatch):
-    # A stall can keep a file open for longer than the default. A test of the timeout sets its own.
-    monkeypatch.setattr(collisions, "CLOSE_TIMEOUT", 60)
+def job(tmp_path):
     yield (job := TracedJob(tmp_path))
     for worker in job.workers:
         os.kill(worker.reaper_id, signal.SIGKILL)
