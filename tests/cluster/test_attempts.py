@@ -177,7 +177,7 @@ def test_reservation_token_keeps_only_its_dataset_and_ends_with_the_reservation(
     def check_access():
         owner, path = costage.Client(), "/outputs/demo/private"
         owner.stage(PATHS, site="east").wait(TIMEOUT)
-        short_client = costage.Client(token=testbed.issue_token(Identity("demo"), lifetime=3))
+        short_client = costage.Client(token=testbed.issue_token(Identity("demo"), lifetime=10))
         reservation = short_client.reserve(PATHS, workers=1, rate="1MB/s", time="365d")
         client, token = costage.Client(**reservation.storage_options), reservation.storage_options["token"]
         client.open(path, "wb").close()

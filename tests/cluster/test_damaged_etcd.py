@@ -12,6 +12,7 @@ from costage.store.codec import LEADER_FORMAT_VERSION, encode_value
 from costage.store.etcd import connect_etcd
 from costage.testbed import Server, Site, Tape, Topology, wait_until
 from tests.output_load import check_outputs, find_leader_site, get_log_status, save_outputs, wait_for_etcd_member
+from tests.programs import pause_processes
 
 SITES = ("archive", "east", "west")
 
@@ -38,7 +39,8 @@ def test_member_with_a_flipped_bit_is_replaced(testbed, is_running):
         monitor.kill()
     else:
         testbed.faults.kill_process("etcd-west")
-    with backend_path.open("r+b") as file:
+    # A commit between the read and the write would move the record to another page.
+    with pause_processes(testbed, [process] * is_running), backend_path.open("r+b") as file:
         # A running member has the keys in memory, so the bit is in the value there.
         for match in pattern.finditer(file.read()):
             offset = match.end() + 5 if is_running else match.start() + 1
@@ -67,7 +69,7 @@ def test_member_with_a_damaged_revision_is_not_believed_without_its_monitor(test
     wait_until(lambda: pattern.search(backend_path.read_bytes()))
     (monitor := wait_until(lambda: find_monitor(process.pid))).suspend()
     try:
-        with backend_path.open("r+b") as file:
+        with pause_processes(testbed, [process]), backend_path.open("r+b") as file:
             for match in pattern.finditer(file.read()):
                 os.pwrite(file.fileno(), bytes([match[1][0] ^ 1]), match.start(1))
         testbed.faults.kill_process(f"broker-{leader_site}")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import re
 import shlex
 import zipfile
@@ -57,7 +58,9 @@ def contains_password(data):
 def list_leaking_files(testbed):
     directories = [each.data_directory for each in testbed.list_processes() if each.role in ("agent", "broker")]
     paths = []
-    for path in (path for directory in directories for path in Path(directory).rglob("*") if path.is_file()):
+    # Unlike Path.rglob, os.walk tolerates the concurrent removal of a job's directory.
+    candidates = (Path(parent, name) for each in directories for parent, _, names in os.walk(each) for name in names)
+    for path in filter(Path.is_file, candidates):
         with contextlib.suppress(FileNotFoundError):
             paths += [path] * contains_password(path.read_bytes())
     return paths

@@ -28,7 +28,7 @@ def save_file(path, data):
 
 
 def list_pieces(directory, content_id, kind="pieces"):
-    return list(directory.glob(f"data/**/{kind}/{content_id:016x}*"))
+    return list(directory.glob(f"data/server-*/{kind}/{content_id:016x}*"))
 
 
 @require_programs("fusermount3")

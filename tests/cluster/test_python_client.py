@@ -75,9 +75,10 @@ print(time.time())
     testbed.faults.partition_network("agent-west", "east")
     try:
         result = testbed.run_command("west", [sys.executable, "-c", script], check=True, timeout=30)
+        exited_at = time.time()
     finally:
         testbed.faults.heal_network()
-    assert time.time() - float(result.stdout) < 2
+    assert exited_at - float(result.stdout) < 2
     assert result.stderr == ""
 
 

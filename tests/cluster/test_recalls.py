@@ -79,11 +79,13 @@ def test_job_outlives_its_token_during_a_recall(testbed, dataset):
         testbed.faults.fail_drive(mover.drive, stalled=True)
 
     def submit_with_short_token():
-        os.environ["BEARER_TOKEN"] = testbed.issue_token(Identity("demo"), lifetime=3)
-        return submit_job(dataset.paths[:2], "east")
+        os.environ["BEARER_TOKEN"] = testbed.issue_token(Identity("demo"), lifetime=10)
+        expiry_time = time.time() + 11
+        return submit_job(dataset.paths[:2], "east"), expiry_time
 
-    dataset.job_ids.append(testbed.run_function("east", submit_with_short_token))
-    time.sleep(3)
+    job_id, expiry_time = testbed.run_function("east", submit_with_short_token)
+    dataset.job_ids.append(job_id)
+    wait_until(lambda: time.time() > expiry_time)
     for mover in testbed.config.movers:
         testbed.faults.repair_drive(mover.drive)
     assert dataset.finish_load().read_size == 2 * FILE_SIZE

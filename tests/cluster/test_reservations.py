@@ -192,7 +192,7 @@ def test_held_recall_is_shared_across_a_restart_and_outlives_a_token(testbed, ro
     command = [sys.executable, "-c", f"import costage; assert len(costage.open({paths[0]!r}).read()) == {FILE_SIZE}"]
     testbed.faults.fail_drive("drive-0", stalled=True)
     try:
-        expiry_time, token = time.time() + 7, testbed.issue_token(Identity("demo"), lifetime=6)
+        token, expiry_time = testbed.issue_token(Identity("demo"), lifetime=10), time.time() + 11
         job_ids = testbed.run_function(
             "east", lambda: [submit_job(paths, command).id for _ in range(5)], env={"BEARER_TOKEN": token}
         )

@@ -223,15 +223,26 @@ def test_run_draws_progress_bars_and_each_attempt_keeps_its_logs(testbed, tmp_pa
     def run_costage(*arguments, **options):
         return testbed.run_command("east", ["costage", *arguments], cwd=tmp_path, **options)
 
-    script = "[ {index} = 0 ] || if [ -e finish ]; then echo second; else sleep 3; echo first; false; fi"
+    def read_screen():
+        text.extend(screen.read(65536) or b"")
+        return text
+
+    script = "[ {index} = 0 ] || if [ -e finish ]; then echo second; "
+    script += "else until [ -e drawn ]; do sleep 0.1; done; echo first; false; fi"
     options = ["--site", "east", "--rate", "1MB/s", "--files-per-task", "6", "--name", "bars"]
     controller, terminal = pty.openpty()
+    os.set_blocking(controller, False)
+    command, text = ["costage", "run", "/data/run", *options, "--", "sh", "-c", script], bytearray()
     with open(controller, "rb", buffering=0) as screen, open(terminal, "wb"):
-        result = run_costage(
-            "run", "/data/run", *options, "--", "sh", "-c", script, stderr=terminal, env={"TERM": "xterm"}
+        process = testbed.start_command(
+            "east", command, cwd=tmp_path, stdout=subprocess.PIPE, stderr=terminal, env={"TERM": "xterm"}
         )
-        text = screen.read(65536)
-    assert result.stdout == "first\n" and b"1.2 MB of 1.2 MB" in text and b"1 of 2" in text
+        try:
+            wait_until(lambda: b"1 of 2" in read_screen(), TIMEOUT)
+        finally:
+            (tmp_path / "drawn").touch()
+        wait_until(lambda: read_screen() and process.poll() is not None, TIMEOUT)
+    assert process.communicate()[0] == "first\n" and b"1.2 MB of 1.2 MB" in text
     (tmp_path / "finish").touch()
     run_costage("retry", "bars", check=True)
     run_costage("wait", "bars", check=True)

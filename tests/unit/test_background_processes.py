@@ -8,7 +8,8 @@ import pytest
 PROGRAM = """
 import os, sys
 from costage.worker import processes, reaper
-reaper.DESCENDANT_TIMEOUT = 0.5
+if sys.argv[2] == "True":  # An idle process may need longer to reach its exec.
+    reaper.DESCENDANT_TIMEOUT = 0.5
 request = reaper.CommandRequest(["sh", "-c", sys.argv[1]], ".", dict(os.environ), "stdout", "stderr", False)
 processes.WorkerProcess().run_command(request)
 """
@@ -44,6 +45,6 @@ WAIT_FOR_START = "until [ -e started ]; do sleep 0.05; done"
 def test_background_process_without_an_open_output(tmp_path, script, is_killed_at_work):
     (tmp_path / "costage-mount-0").mkdir()
     (tmp_path / "costage-mount-0/input").touch()
-    command = [sys.executable, "-c", PROGRAM, f"{script} > /dev/null & {WAIT_FOR_START}"]
+    command = [sys.executable, "-c", PROGRAM, f"{script} > /dev/null & {WAIT_FOR_START}", str(is_killed_at_work)]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
     assert (result.returncode, "could still write" in result.stderr) == (is_killed_at_work, is_killed_at_work)
