@@ -665,7 +665,8 @@ def test_job_lists_the_directory_of_a_failed_jobs_log_that_it_has_appended_to(te
         script = ": {files}; directory=$COSTAGE_MOUNT/outputs/demo/shared-log; mkdir -p $directory; cd $directory; "
         script += "echo started >> run.log; "
         assert submit_command(script + "false", tmp_path, workers=1).wait(TIMEOUT).reason_code == "worker_failed"
-        status = submit_command(script + "ls; echo ended >> run.log", tmp_path, workers=1).wait(TIMEOUT)
+        listing = f"{sys.executable} -I -c 'import os; os.listdir()'; echo ended >> run.log"
+        status = submit_command(script + listing, tmp_path, workers=1).wait(TIMEOUT)
         assert status.state == "completed", status.reason
         status = submit_command(script + "cat *.log", tmp_path, workers=1).wait(TIMEOUT)
         assert status.state == "failed" and "shared-log is incomplete" in status.reason
