@@ -112,6 +112,7 @@ def test_formats_and_options(text, options, path, checksum):
         ("#size,path,adler32\n3,/a,1\npath,size,adler32\n/b,3,1\n", "line 2: found a row above the header"),
         ("size,path,adler32\n3,/a,1\n#N/A,run/b,024d0127\n", "line 3: .* may be a comment or a row"),
         ("date,size,path,adler32\n1,3,/a,1\n#### ,####,b,#N/A\n", "line 3: .* may be a comment or a row"),
+        ("a.root,0,1\npath,size,checksum\n/b,3,1\n", "line 1: found a row above the header"),
         ("3,b,024d0127\nsize,path,adler32\n3,/a,1\n", "line 1: found a row above the header"),
         ("path,size,adler32\n/a,3,1\n# Columns: path,adler32,size\n/b,1,3\n", "line 3: .* header with other columns"),
         ("# Columns: size,path,adler32\n3,/a,1\npath,size,adler32\n/b,3,1\n", "line 2: found a row above the header"),

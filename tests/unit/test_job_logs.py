@@ -16,7 +16,7 @@ from costage.protocol.job_api import GetJob, LogChunk
 from costage.worker.job_directory import JobDirectory
 
 
-def read_completed_logs(root, attempts, final_site, excluded_tasks=()):
+def read_completed_logs(root, attempts, final_site, excluded_tasks=(), west_slot_count=1):
     """`attempts` has the site of each, the tasks that it has to run, and those that leave a log with a marker."""
     job = Job(1, "demo", JobSpec((), files_per_task=1), "east", 1, 1.0, 1.0, (1, 2), 0, 0.0)
     job, status = replace(job, excluded_tasks=excluded_tasks), JobStatus(1, JobState.FAILED)
@@ -37,14 +37,23 @@ def read_completed_logs(root, attempts, final_site, excluded_tasks=()):
         directories = {attempt: JobDirectory(root / site / str(attempt)) for attempt in range(len(attempts))}
         return read_logs(directories, request, True, find_counted_attempts(job, status))
 
-    session = Mock(call=handle_request, config=Mock(grace_period=1, sites=[Mock(), Mock()]))
+    session = Mock(call=handle_request, config=Mock(grace_period=1, sites=[Mock(), Mock(slots=west_slot_count)]))
     session.config.sites[0].name, session.config.sites[1].name = "east", "west"
+    session.config.agents = [Mock(site=site.name) for site in session.config.sites]
     return sorted(chunk.data.decode() for chunk in jobs.Job(session, view).read_logs())
 
 
 def test_superseded_run_at_the_last_site_is_not_shown(tmp_path):
     attempts = [("east", {0, 1}, [0]), ("west", {0, 1}, [0]), ("east", {1}, [1])]
     assert read_completed_logs(tmp_path, attempts, "east") == ["task 0 attempt 1", "task 1 attempt 2"]
+
+
+def test_logs_of_a_site_without_slots_are_shown(tmp_path):
+    attempts = [("west", {0, 1}, [0]), ("east", {1}, [1])]
+    assert read_completed_logs(tmp_path, attempts, "east", west_slot_count=0) == [
+        "task 0 attempt 0",
+        "task 1 attempt 1",
+    ]
 
 
 def test_superseded_run_does_not_replace_a_missing_log(tmp_path):

@@ -127,16 +127,17 @@ class Job:
         if status.attempt not in attempts and _has_ended_after_launch(status):
             raise UnavailableError(f"the logs of attempt {status.attempt} are missing: its job directory was removed")
 
-    def _list_compute_sites(self, status: JobView) -> list[str]:
-        """Return the sites that may have run an attempt, beginning with the job's present one."""
+    def _list_compute_sites(self, status: JobView, *, includes_closed: bool = False) -> list[str]:
+        """Return the sites that may have run an attempt: the job's present one first, and those without slots last."""
         names = [site.name for site in self._session.config.sites if site.slots]
+        names += [agent.site for agent in self._session.config.agents] if includes_closed else []
         names = names if status.attempt or status.site == ANY_SITE else []
         return [name for name in dict.fromkeys([status.site, *names]) if name != ANY_SITE]
 
     def read_attempt_logs(self, attempt: int) -> Iterator[LogChunk]:
         """Yield the output of one attempt, counted from 0, whichever site ran it."""
         errors, request = [], ReadLogs(self.id, {}, attempt=attempt)
-        for name in self._list_compute_sites(self.get_status()):
+        for name in self._list_compute_sites(self.get_status(), includes_closed=True):
             try:
                 logs = yield from self._read_site_logs(name, request)
             except UnavailableError as error:
@@ -151,7 +152,7 @@ class Job:
         indexes: frozenset[int] = frozenset()
         task_count = status.task_count - status.excluded_task_count
         cause = "their job directory was removed"
-        for site in self._list_compute_sites(status):
+        for site in self._list_compute_sites(status, includes_closed=True):
             try:
                 logs = yield from self._read_final_logs(site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT, indexes))
                 indexes |= logs.completed_indexes

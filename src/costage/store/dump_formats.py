@@ -31,7 +31,6 @@ _ALIASES = {
 CHECKSUM_FIELDS = ("checksum", "adler32", "md5", "sha256")
 CUT_FIELDS, CUT_CAUSE = "cut_fields", "cut_cause"
 """The keys under which a row names the fields that a truncation may have cut, and the sign of that truncation."""
-_CHECKSUM_DIGITS = re.compile(r"[0-9a-fA-F]{7}")
 _RUCIO_FILE_ROW = re.compile(r'"?[\w.-]+:[^,]+,[^,]*,[^,]*,[^,]*,[^,]*')
 
 
@@ -141,10 +140,9 @@ def _read_table(lines: Iterator[str], header_index: int, header: list[str], deli
     has_earlier_header = False
     for number, line in enumerate(list(itertools.islice(lines, header_index + 1))[:-1], start=1):
         cells = _split_line(line, delimiter)
-        is_row = _has_row_values(cells, required_width) and (
-            "/" in cells[columns["path"]]
-            or any(_CHECKSUM_DIGITS.search(cells[columns[field]]) for field in columns.keys() & CHECKSUM_FIELDS)
-        )
+        values = {field: cells[index].strip() for field, index in columns.items() if index < len(cells)}
+        has_content = values.get("size", "").isdigit() and any(map(values.get, CHECKSUM_FIELDS))
+        is_row = _has_row_values(cells, required_width) and ("/" in values["path"] or has_content)
         if not _is_comment(line) and (is_row or (has_earlier_header and _has_row_values(cells, 2))):
             yield number, UsageError(f"found a row above the header, which is in line {header_index + 1}")
         has_earlier_header |= bool(_list_header_readings(cells))
