@@ -2,7 +2,9 @@
 
 import copy
 import pickle
+import shutil
 
+import fsspec
 import numpy
 import pytest
 import uproot
@@ -63,3 +65,27 @@ def test_open_tree_raises_after_a_replacement_through_its_cache(testbed, cache):
         return int(uproot.open(url)["Events"]["x"].array(library="np")[0])
 
     assert testbed.run_function("east", read_trees, f"{cache}::{URL}") == 2
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "zip://a.root::costage:///outputs/demo/archives/a.zip",
+        "simplecache::zip://a.root::costage:///outputs/demo/archives/a.zip",
+        "zip://a.root::simplecache::costage:///outputs/demo/archives/a.zip",
+        "tar://a.root::costage:///outputs/demo/archives/a.tar",
+        "dir://a.root::costage:///outputs/demo/archives",
+    ],
+)
+def test_tree_of_a_chained_url_reads_its_version_or_raises(testbed, tmp_path, url):
+    def save_files(value):
+        write_events(tmp_path / "a.root", value)
+        archives = [shutil.make_archive(tmp_path / "a", name, tmp_path, "a.root") for name in ("zip", "tar")]
+        fsspec.filesystem("costage").put([str(tmp_path / "a.root"), *archives], "/outputs/demo/archives/")
+
+    testbed.run_function("east", save_files, 1)
+    pickled_tree = testbed.run_function("east", lambda: pickle.dumps(uproot.open({url: "Events"})))
+    assert testbed.run_function("east", read_first_value, pickled_tree) == 1
+    testbed.run_function("east", save_files, 2)
+    with pytest.raises(costage.ConflictError):
+        testbed.run_function("east", read_first_value, pickled_tree)

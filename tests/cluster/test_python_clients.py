@@ -14,6 +14,7 @@ import pytest
 import uproot
 
 import costage
+from costage.model.identity import Identity
 from tests.programs import INTERFACE_TOPOLOGY
 
 EVENTS_URL = "costage:///data/python/events.root"
@@ -289,3 +290,18 @@ def test_download_replaces_a_local_file_atomically_and_durably(testbed, tmp_path
         return local_path.read_bytes()
 
     assert testbed.run_function("east", download_file) == DIGITS
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache", "blockcache"])
+def test_path_tests_through_a_cache_raise_an_authentication_error(testbed, cache):
+    def check_paths(token):
+        filesystem, path = fsspec.url_to_fs(f"{cache}::{EVENTS_URL}")
+        paths = (path, os.path.dirname(path), f"{path}.absent")
+        assert [filesystem.exists(each) for each in paths] == [True, True, False]
+        assert [filesystem.isfile(each) for each in paths] == [True, False, False]
+        filesystem, _ = fsspec.url_to_fs(f"{cache}::{EVENTS_URL}", costage={"token": token})
+        for method in (filesystem.exists, filesystem.isfile):
+            with pytest.raises(costage.AuthenticationError):
+                method(path)
+
+    testbed.run_function("east", check_paths, testbed.issue_token(Identity("demo"), lifetime=-3600))

@@ -1,14 +1,20 @@
 """A signal handler may use an output whose save it has interrupted."""
 
+import gzip
+import io
 import os
 import signal
+import time
 from contextlib import suppress
+from types import SimpleNamespace
 from unittest.mock import patch
 
+import fsspec
 import pytest
 
 import costage
 from costage.client.session import Session
+from costage.client.write import output, upload
 from costage.protocol.upload_api import CommitUpload, OpenUpload
 from tests.cluster.test_mount_sharing import read_version, save_output
 
@@ -93,3 +99,61 @@ def test_close_raises_if_a_signal_handler_has_aborted_the_file(testbed):
             read_version(file.name)
 
     testbed.run_function("east", abort_in_handler)
+
+
+TEXT_OPENERS = {
+    "fsspec": lambda path: fsspec.open(f"costage://{path}", "w"),
+    "filesystem": lambda path: fsspec.filesystem("costage").open(path, "w"),
+    "wrapper": lambda path: io.TextIOWrapper(costage.open(path, "wb")),
+    "cache": lambda path: fsspec.open(f"simplecache::costage://{path}", "w"),
+    "gzip": lambda path: fsspec.open(f"costage://{path}", "w", compression="gzip"),
+}
+
+
+def write_text_during_close(path, opener_name):
+    """Return whether the handler's write has succeeded, and the saved content."""
+
+    def write_record():
+        with suppress(ValueError):
+            written_lengths.append(file.write("2"))
+
+    written_lengths = []
+    with interrupt_request(OpenUpload, write_record), TEXT_OPENERS[opener_name](path) as file:
+        file.write("1")
+    content, is_complete = read_version(path)
+    assert is_complete
+    return bool(written_lengths), gzip.decompress(content) if opener_name == "gzip" else content
+
+
+@pytest.mark.parametrize("opener_name", TEXT_OPENERS)
+def test_handlers_text_write_during_close_is_saved_or_raises(testbed, opener_name):
+    result = testbed.run_function("east", write_text_during_close, f"/outputs/demo/text-{opener_name}", opener_name)
+    assert result == (True, b"12") or (opener_name in ("cache", "gzip") and result == (False, b"1"))
+
+
+@pytest.mark.parametrize("method", ["close", "fsync"])
+def test_timeout_covers_all_restarts_of_a_save(testbed, method):
+    def save_with_periodic_handler():
+        def write_record(*_):
+            file.write(b"x")
+            clock.now += 400
+
+        def call(session, request, **options):
+            if isinstance(request, OpenUpload) and file.tell() < 5:
+                signal.raise_signal(signal.SIGALRM)
+            return original_call(session, request, **options)
+
+        original_call, clock = Session.call, SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=time.sleep)
+        signal.signal(signal.SIGALRM, write_record)
+        file = costage.open(f"/outputs/demo/periodic-{method}", "wb", timeout=1000)
+        with (
+            patch.object(Session, "call", call),
+            patch.object(upload, "time", clock),
+            patch.object(output, "time", clock, create=True),
+            pytest.raises(costage.CostageTimeoutError),
+        ):
+            getattr(file, method)()
+        file.close()
+        return read_version(file.name)
+
+    assert testbed.run_function("east", save_with_periodic_handler) == (b"xxx", True)

@@ -4,6 +4,7 @@ import contextlib
 import io
 from unittest.mock import Mock
 
+import pyarrow
 import pytest
 
 from costage.client.write.forked_saves import _SHARED_ATTRIBUTES
@@ -51,4 +52,29 @@ def test_file_opened_during_cleanup_is_saved():
     with pytest.raises(ZeroDivisionError), contextlib.ExitStack() as stack:
         stack.callback(lambda: OutputFile(uploader, "wb").close())
         raise ZeroDivisionError
+    uploader.save_file.assert_called_once()
+
+
+@pytest.mark.parametrize("options", [{"compression": "gzip"}, {"buffer_size": 4096}])
+def test_arrow_stream_of_a_failed_function_is_not_saved(options):
+    def write_rows(error=None):
+        stream = pyarrow.output_stream(OutputFile(uploader, "wb"), **options)
+        stream.write(b"row")
+        if error:
+            raise error
+        stream.close()
+
+    uploader = create_uploader()
+    with pytest.warns(RuntimeWarning, match="garbage collection") as records:
+        try:
+            write_rows(ZeroDivisionError)
+        except ZeroDivisionError:
+            uploader.save_file.assert_not_called()
+        try:
+            write_rows(ZeroDivisionError)
+        except ZeroDivisionError as error:
+            assert error.__traceback__
+    assert len(records) == 2
+    uploader.save_file.assert_not_called()
+    write_rows()
     uploader.save_file.assert_called_once()

@@ -1,6 +1,7 @@
 """Applies the rules for outputs to fsspec's caching file systems. Caches of other file systems stay unchanged."""
 
 import contextlib
+import functools
 import os
 import secrets
 import shutil
@@ -14,6 +15,7 @@ from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, Whol
 
 from costage.client.write.close_context import find_calling_frame, find_unwinding_error
 from costage.client.write.output import OutputFile
+from costage.client.write.text_wrappers import disable_text_buffering
 
 _CHUNK_SIZE = 1 << 20
 _INCOMPLETE_DIRECTORY = "costage-allow-incomplete"
@@ -37,6 +39,7 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
     """A writable file of `simplecache::` or `filecache::`. It has a local name, and saves through an `OutputFile`."""
 
     output: OutputFile
+    _may_be_wrapped = False
 
     def __init__(self, fs: AbstractFileSystem, path: str, fn: str, mode: str = "wb", **options: Any) -> None:
         binary_mode = mode.replace("t", "").replace("b", "") + "b"
@@ -53,6 +56,10 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
         super().__init__(fs, path, str(local_path), mode.replace("x", "w"), **options)
         self.output, self._local_path = output, local_path
 
+    def writable(self) -> bool:
+        self._may_be_wrapped = True
+        return bool(self.fh.writable())
+
     def close(self) -> None:
         """As with an `OutputFile`, a failed call may be repeated."""
         if self.closed:
@@ -60,6 +67,8 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
         is_saved = False
         try:
             if self.output.check_close_context() and not self.output.closed:
+                if self._may_be_wrapped and not self.fh.closed:
+                    disable_text_buffering(self)
                 self._copy_changes()
                 self.output.close()
                 is_saved = True
@@ -191,6 +200,21 @@ def _open_without_block_cache(cache: CachingFileSystem, path: str, mode: str = "
     return cache.fs.open(cache._strip_protocol(path), mode, compression=compression, **options)
 
 
+def _delegate_path_test(name: str) -> None:
+    """A cache's inherited `exists` and `isfile` report a file as missing after any error, such as an expired token."""
+    original_method = getattr(CachingFileSystem, name)
+
+    @functools.wraps(original_method)
+    def test_path(cache: CachingFileSystem, path: str, *arguments: Any, **options: Any) -> Any:
+        if _is_backed_by_costage(cache):
+            return getattr(cache.fs, name)(cache._strip_protocol(path))
+        return original_method(cache, path, *arguments, **options)
+
+    setattr(CachingFileSystem, name, test_path)
+
+
+_delegate_path_test("exists")
+_delegate_path_test("isfile")
 LocalTempFile.__new__ = staticmethod(_create_cache_file)
 LocalTempFile._dealloc_warn = _discard_enclosing_output
 WholeFileCacheFileSystem.open_many = _open_cached_files

@@ -15,15 +15,19 @@ from fsspec.implementations.zip import ZipFileSystem
 from costage.access.fsspec_caches import CachedOutput, get_output
 from costage.client.write.close_context import find_calling_frame
 from costage.client.write.output import OutputFile
+from costage.client.write.text_wrappers import disable_text_buffering
 
 
 class _CompressedOutput(io.BufferedIOBase):
     """fsspec's compressors do not close the file that they wrap, and only its `close` saves an output."""
 
+    _may_be_wrapped = False
+
     def __init__(self, file: OutputFile | CachedOutput, compressor: Any, close_file: Callable[[], None]) -> None:
         self._file, self._compressor, self._close_file, self.name = file, compressor, close_file, file.name
 
     def writable(self) -> bool:
+        self._may_be_wrapped = True
         return True
 
     def write(self, data: Any) -> int:
@@ -39,6 +43,8 @@ class _CompressedOutput(io.BufferedIOBase):
         return int(self._compressor.tell())
 
     def close(self) -> None:
+        if self._may_be_wrapped and not self.closed:
+            disable_text_buffering(self)
         self._compressor.close()
         self._close_file()
         super().close()

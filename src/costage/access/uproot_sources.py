@@ -10,10 +10,11 @@ import sys
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from fsspec import AbstractFileSystem
+from fsspec.core import OpenFile
 from fsspec.implementations.cached import CachingFileSystem
 from xxhash import xxh3_128
 
-from costage.access.fsspec_caches import find_costage_filesystem
 from costage.client.reservation_monitor import refuse_read
 from costage.model.errors import ConflictError
 
@@ -33,13 +34,13 @@ def _patch_source_type(source_type: Any) -> None:
 
 
 def _add_version_check(method: Callable[..., Any]) -> Callable[..., Any]:
-    """Reads through a cache bypass the version check of `CostageFileSystem`. The source's pickle keeps its version."""
+    """A chained URL bypasses the version check of `CostageFileSystem`. The source's pickle keeps its version."""
 
     @functools.wraps(method)
     def read_chunks(source: Any, *arguments: Any, **options: Any) -> Any:
-        is_cached = isinstance(source._fs, CachingFileSystem) and not source.closed
-        if is_cached and (filesystem := find_costage_filesystem(source._fs)):
-            version, path = _read_cached_version(source), source._file_path
+        *layers, filesystem = _list_filesystems(source._fs)
+        if layers and filesystem.protocol == "costage" and not source.closed:
+            version, path = _read_version(source, layers), source._file_path
             if vars(source).setdefault("_costage_version", version) != version:
                 error = ConflictError(f"{path} was replaced since uproot opened it: reopen it")
                 refuse_read(filesystem._client.session, path, error)
@@ -48,13 +49,36 @@ def _add_version_check(method: Callable[..., Any]) -> Callable[..., Any]:
     return read_chunks
 
 
-def _read_cached_version(source: Any) -> int:
+def _list_filesystems(filesystem: AbstractFileSystem) -> list[AbstractFileSystem]:
+    """Return the file systems of a chained URL, from the outermost. Only an archive has the attribute `of`."""
+    if isinstance(filesystem, CachingFileSystem) or filesystem.protocol == "dir":
+        return [filesystem, *_list_filesystems(filesystem.fs)]
+    if isinstance(archive_file := getattr(filesystem, "of", None), OpenFile):
+        return [filesystem, *_list_filesystems(archive_file.fs)]
+    return [filesystem]
+
+
+def _read_version(source: Any, layers: list[AbstractFileSystem]) -> int:
+    """An archive keeps its file open, so its members keep their versions for the lifetime of its file system."""
+    layer = next((layer for layer in layers if layer.protocol != "dir"), None)
+    if layer is None or isinstance(layer, CachingFileSystem):
+        return _read_file_version(source)
+    if layer.of.fobjects and hasattr(file := layer.of.fobjects[0], "content_id"):
+        return int(file.content_id)
+    versions = vars(source._fs).setdefault("_costage_member_versions", {})
+    if source._file_path not in versions:
+        versions[source._file_path] = _read_file_version(source)
+    return int(versions[source._file_path])
+
+
+def _read_file_version(source: Any) -> int:
     """A cache stores no content id, so a hash identifies its copy. It is computed again only for another local file."""
     with source._fs.open(source._file_path) as file:
         if hasattr(file, "content_id"):
             return int(file.content_id)
         identity = None
-        with contextlib.suppress(io.UnsupportedOperation):  # `blockcache::` decompresses without a local file.
+        # An archive's member has no local file, nor has a file that `blockcache::` decompresses.
+        with contextlib.suppress(io.UnsupportedOperation, AttributeError):
             status = os.fstat(file.fileno())
             identity = file.name, status.st_ino, status.st_size, status.st_ctime_ns
         if identity and identity == vars(source).get("_costage_file_identity"):

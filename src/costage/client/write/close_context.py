@@ -31,3 +31,20 @@ def find_calling_frame(*qualified_names: str) -> FrameType | None:
     """Return the innermost frame of a function whose qualified name ends with one of `qualified_names`."""
     frames = (frame for frame, _ in walk_stack(sys._getframe()))
     return next((frame for frame in frames if frame.f_code.co_qualname.endswith(qualified_names)), None)
+
+
+def is_called_by_native_destructor() -> bool:
+    """Return whether the caller of costage is exiting, or releasing an exception and the frames of its traceback.
+
+    Only a destructor runs then. One in C++, such as that of an Arrow stream, has no `__del__` frame.
+    """
+    if sys.is_finalizing():
+        return True
+    frames = (frame for frame, _ in walk_stack(sys._getframe()))
+    caller = next((each for each in frames if not str(each.f_globals.get("__name__")).startswith("costage.")), None)
+    if caller is None:
+        return False
+    names = [dis.opname[code] for code in caller.f_code.co_code[max(caller.f_lasti - 4, 0) : caller.f_lasti + 2 : 2]]
+    # `except ... as name` ends by storing None in `name`.
+    is_name_cleared = names[:2] == ["POP_EXCEPT", "LOAD_CONST"] and names[-1].startswith("STORE_")
+    return names[-1:] == ["POP_EXCEPT"] or is_name_cleared

@@ -41,7 +41,7 @@ class SaveAttempt:
         self._owns_state = False
         self._lock_file: BinaryIO | None = None
 
-    def save_file(self, descriptor: int, *, is_complete: bool) -> None:
+    def save_file(self, descriptor: int, *, is_complete: bool, started_at: float) -> None:
         uploader, state = self.uploader, self._state
         descriptor = os.dup(descriptor)  # A signal handler may close the original.
         try:
@@ -54,7 +54,7 @@ class SaveAttempt:
                 raise ConflictError(f"{uploader.path}: a process that shared the file ended during a save of it")
             if not self.is_cancelled:
                 state[0], self._owns_state = _SAVE_IN_PROGRESS, True
-                uploader.save_file(descriptor, is_complete=is_complete)
+                uploader.save_file(descriptor, is_complete=is_complete, started_at=started_at)
         finally:
             self._release_state()
             if self._lock_file:

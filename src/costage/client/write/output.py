@@ -8,6 +8,7 @@ import shutil
 import stat
 import tempfile
 import threading
+import time
 import warnings
 from collections.abc import Callable
 from pathlib import Path
@@ -15,8 +16,9 @@ from types import TracebackType
 from typing import Any, TypeVar, cast
 
 from costage.client.session import Session
-from costage.client.write.close_context import find_calling_frame, find_unwinding_error
+from costage.client.write.close_context import find_calling_frame, find_unwinding_error, is_called_by_native_destructor
 from costage.client.write.forked_saves import SaveAttempt, allocate_save_state
+from costage.client.write.text_wrappers import disable_text_buffering
 from costage.client.write.updates import UpdateUploader
 from costage.client.write.upload import Uploader
 from costage.model.errors import ConflictError, PathExistsError, PathNotFoundError, UsageError
@@ -58,6 +60,7 @@ class OutputFile(io.BufferedIOBase):
         self._attempts: dict[int, SaveAttempt] = {}
         """The running save, by process id."""
         self._is_completed = False
+        self._may_be_wrapped = False
         self.name = uploader.path
         self.mode = mode
         self._is_marked = False
@@ -69,6 +72,7 @@ class OutputFile(io.BufferedIOBase):
         return True
 
     def writable(self) -> bool:
+        self._may_be_wrapped = True
         return True
 
     def seekable(self) -> bool:
@@ -129,6 +133,8 @@ class OutputFile(io.BufferedIOBase):
     def close(self) -> None:
         """Save the file at two sites. The return is the acknowledgement."""
         if self.check_close_context():
+            if self._may_be_wrapped and not self.closed:
+                disable_text_buffering(self)
             self._complete_output()
 
     def check_close_context(self) -> bool:
@@ -137,7 +143,8 @@ class OutputFile(io.BufferedIOBase):
         if error is not None and error is not self._error_at_open and not self.closed:
             self._handle_exception(error)
             raise error
-        if find_calling_frame(_FINALIZER_NAME) in (None, self._finalizer_at_open):
+        is_deliberate = find_calling_frame(_FINALIZER_NAME) in (None, self._finalizer_at_open)
+        if is_deliberate and not is_called_by_native_destructor():
             return True
         self._discard_with_warning("was closed only by garbage collection")
         return False
@@ -160,10 +167,11 @@ class OutputFile(io.BufferedIOBase):
         self._discard_spool()
 
     def _save_version(self, *, is_complete: bool) -> None:
-        while not (self._attempt_save(is_complete=is_complete) or self._is_completed):
-            pass
+        started_at = time.monotonic()
+        while not (self._attempt_save(is_complete=is_complete, started_at=started_at) or self._is_completed):
+            self._uploader.check_restart_deadline(started_at)
 
-    def _attempt_save(self, *, is_complete: bool) -> bool:
+    def _attempt_save(self, *, is_complete: bool, started_at: float) -> bool:
         """Return False if a signal handler has cancelled the attempt."""
         process_id, attempt = os.getpid(), SaveAttempt(self._uploader, self._save_state)
         try:
@@ -171,7 +179,7 @@ class OutputFile(io.BufferedIOBase):
             if attempt.uploader is not self._uploader:
                 return False
             self._spool.flush()
-            attempt.save_file(self._spool.fileno(), is_complete=is_complete)
+            attempt.save_file(self._spool.fileno(), is_complete=is_complete, started_at=started_at)
             if attempt.is_cancelled:
                 return False
             if is_complete:

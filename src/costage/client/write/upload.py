@@ -162,14 +162,20 @@ class Uploader:
         with contextlib.suppress(UnavailableError), recorder:
             self._session.call(request, timeout=LOOKUP_ATTEMPT_TIMEOUT)
 
-    def save_file(self, descriptor: int, *, is_complete: bool = True) -> Output:
-        self._started_at = time.monotonic()
+    def save_file(self, descriptor: int, *, is_complete: bool = True, started_at: float | None = None) -> Output:
+        """`timeout` counts from the monotonic time `started_at`, by default from this call."""
+        self._started_at = time.monotonic() if started_at is None else started_at
         with self._record_refusal():
             self._resolve_earlier_commit()
             if self._committed_output and self._requested_completeness == is_complete:
                 return self._committed_output
             self._requested_completeness, self._committed_output = is_complete, None
             return self._save_content(descriptor, is_complete)
+
+    def check_restart_deadline(self, started_at: float) -> None:
+        """Raise if a save that a signal handler has cancelled is past its `timeout`, which counts from `started_at`."""
+        self._started_at = started_at
+        self._check_deadline(ConflictError("each use of the file by a signal handler restarts the save"))
 
     def _resolve_earlier_commit(self) -> None:
         self._resolve_commit()
