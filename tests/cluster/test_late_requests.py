@@ -1,5 +1,6 @@
 """A request that was delayed, abandoned or based on an old version never undoes an acknowledged change."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -13,9 +14,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
 import costage
-from costage.model.errors import ConflictError
+from costage.access.gateway import context
+from costage.access.gateway.webdav import handle_delete, handle_move_or_copy
+from costage.model.errors import ConflictError, VersionConflictError
 from costage.model.identity import Identity
 from costage.testbed import wait_until
 from costage.testbed.interfaces import GatewayConnection, run_mount
@@ -245,6 +249,29 @@ def test_update_in_place_fails_instead_of_dropping_a_later_version(testbed, tmp_
         testbed.run_function("east", update_file, "/outputs/demo/updated")
 
 
+@require_programs("fusermount3")
+def test_close_of_a_renamed_new_file_keeps_a_later_append(testbed, tmp_path):
+    def append_after_rename(path, *, has_other_writer=True):
+        mounted_path = f"{tmp_path}/mount{path}"
+        with open(f"{mounted_path}.new", "ab", buffering=0) as file:
+            file.write(b" mount")
+            os.rename(file.name, mounted_path)
+            if has_other_writer:
+                save_file(path, b" library", "ab")
+
+    def run_cases(path):
+        append_after_rename(path)
+        assert read_file(path) == b" library mount"
+        append_after_rename(path, has_other_writer=False)
+        assert read_file(path) == b" mount"
+        with pytest.raises(OSError, match="Input/output error"):
+            append_after_rename(path)
+        assert read_file(path) == b" mount library"
+
+    with run_mount(testbed, "east", tmp_path / "mount"):
+        testbed.run_function("east", run_cases, "/outputs/demo/renamed-log")
+
+
 def test_date_precondition_of_a_directory_covers_its_files(testbed):
     def send_requests(directory):
         send = GatewayConnection().fetch_reply
@@ -256,6 +283,48 @@ def test_date_precondition_of_a_directory_covers_its_files(testbed):
         assert send("HEAD", f"{directory}/a/b").status == 404
 
     testbed.run_function("east", send_requests, "/outputs/demo/dated")
+
+
+@pytest.mark.parametrize("method", ["DELETE", "MOVE", "COPY"])
+def test_date_precondition_of_a_directory_protects_a_file_saved_after_the_listing(testbed, method):
+    def handle_request(directory):
+        def list_and_replace(*arguments, **options):
+            entries = list(costage.Client().list_directory(*arguments, **options))
+            save_file(f"{directory}/a", b"second")
+            return entries
+
+        save_file(f"{directory}/a", b"first")
+        headers = {"If-Unmodified-Since": "Fri, 01 Jan 2100 00:00:00 GMT", "Destination": f"{directory}.new"}
+        request = make_mocked_request(method, directory, headers | {"Host": "gateway"})
+        request[context.CLIENT] = client = costage.Client()
+        request[context.IDENTITY], client.list_directory = client.get_identity(), list_and_replace
+        with pytest.raises(VersionConflictError):
+            asyncio.run((handle_delete if method == "DELETE" else handle_move_or_copy)(request))
+        assert read_file(f"{directory}/a") == b"second"
+
+    testbed.run_function("east", handle_request, f"/outputs/demo/dated-{method}")
+
+
+def test_date_precondition_notices_a_replacement_by_rename(testbed):
+    def send_requests(path):
+        send = GatewayConnection().fetch_reply
+        save_file(f"{path}.tmp", b"second")
+        save_file(path, b"first")
+        headers = {"If-Unmodified-Since": send("HEAD", path).headers["Last-Modified"]}
+        saved_at = costage.Client().stat(path).saved_at
+
+        def has_next_second_begun():
+            save_file(f"{path}.clock", b"")
+            return int(costage.Client().stat(f"{path}.clock").saved_at) > saved_at
+
+        wait_until(has_next_second_begun, timeout=60)
+        costage.Client().rename_output(f"{path}.tmp", path, overwrite=True)
+        assert [send(method, path, headers=headers).status for method in ("PUT", "DELETE")] == [412] * 2
+        assert read_file(path) == b"second"
+        headers = {"If-Unmodified-Since": send("HEAD", path).headers["Last-Modified"]}
+        assert send("DELETE", path, headers=headers).status == 204
+
+    testbed.run_function("east", send_requests, "/outputs/demo/dated-rename")
 
 
 def test_webdav_if_header_is_refused_instead_of_ignored(testbed):

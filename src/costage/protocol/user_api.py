@@ -68,6 +68,8 @@ class Entry(msgspec.Struct, frozen=True):
     open_writers: OpenWriters | None = None
     checkpoint_task: tuple[int, int] | None = None
     """The job id and the index of the task that has saved the output, if an earlier attempt of that job has."""
+    renamed_at: float | None = None
+    """When the output got its path, if that was after its save."""
 
     @property
     def sort_key(self) -> str:

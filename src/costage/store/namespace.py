@@ -326,6 +326,7 @@ class Namespace:
             is_complete=child.is_complete,
             owner=child.owner,
             saved_at=child.saved_at,
+            renamed_at=child.renamed_at if child.renamed_at > child.saved_at else None,
             open_writers=child.open_writers,
             checkpoint_task=find_checkpoint_task(self._state, child),
             partial_result=self._job_outputs.find_output_partial_result(child),

@@ -14,7 +14,7 @@ from urllib.parse import quote
 
 from aiohttp import web
 
-from costage.access.entries import get_modification_time
+from costage.access.entries import get_change_time
 from costage.access.gateway.batches import count_download, get_batch_size, is_sole_download, limit_readers
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.access.gateway.digests import format_digest_headers
@@ -50,7 +50,7 @@ _archive_entries: dict[str, tuple[Entry, float]] = {}
 
 
 def format_modification_time(entry: Entry) -> str:
-    return _format_date(get_modification_time(entry), usegmt=True)
+    return _format_date(get_change_time(entry), usegmt=True)
 
 
 async def handle_get(request: web.Request) -> web.StreamResponse:

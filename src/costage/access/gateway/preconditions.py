@@ -1,9 +1,8 @@
 """The conditional headers of RFC 9110, section 13."""
 
 from aiohttp import web
-from msgspec.structs import replace
 
-from costage.access.entries import get_modification_time, get_version
+from costage.access.entries import get_change_time, get_version
 from costage.access.gateway.context import CLIENT, get_path, run_query
 from costage.access.gateway.headers import join_header_lines
 from costage.model.errors import PathNotFoundError, UsageError
@@ -23,14 +22,19 @@ def _reject_webdav_condition(request: web.Request) -> None:
         raise UsageError(f"{get_path(request)}: the If header is not supported: use If-Match or If-None-Match")
 
 
+def _check_date(request: web.Request, entry: Entry) -> None:
+    if (date := request.if_unmodified_since) and int(get_change_time(entry)) > date.timestamp():
+        raise web.HTTPPreconditionFailed(text=f"{entry.path}: it was modified after {date.isoformat()}\n")
+
+
 def check_preconditions(request: web.Request, entry: Entry) -> None:
     _reject_webdav_condition(request)
     headers = join_header_lines(request)
     if "If-Match" in headers:
         if not _matches_etag(headers["If-Match"], entry):
             raise web.HTTPPreconditionFailed(text=f"{entry.path}: its ETag is {format_etag(entry)}\n")
-    elif (date := request.if_unmodified_since) and int(get_modification_time(entry)) > date.timestamp():
-        raise web.HTTPPreconditionFailed(text=f"{entry.path}: it was modified after {date.isoformat()}\n")
+    else:
+        _check_date(request, entry)
     if _matches_etag(headers.get("If-None-Match", "").replace('W/"', '"'), entry):
         if request.method in ("GET", "HEAD"):
             raise web.HTTPNotModified(headers={"ETag": format_etag(entry)})
@@ -48,9 +52,17 @@ async def fetch_expected_content_id(request: web.Request) -> int | None:
         if "If-Match" in request.headers:
             raise web.HTTPPreconditionFailed(text=f"{error}\n") from None
         return ABSENT_CONTENT_ID
-    if entry.is_directory and request.if_unmodified_since:
-        # A directory has no time of its own, and the request applies to each file below it.
-        files = await run_query(lambda: list(request[CLIENT].list_directory(entry.path, recursive=True)))
-        entry = replace(entry, saved_at=max(map(get_modification_time, [entry, *files])))
     check_preconditions(request, entry)
     return entry.content_id
+
+
+def check_listed_files(request: web.Request, content_id: int | None, files: list[Entry]) -> dict[str, int | None]:
+    """Return the expected version of each path in `files`. `content_id` is the result of `fetch_expected_content_id`.
+
+    A directory has no time of its own, so If-Unmodified-Since applies to each file below it.
+    """
+    if content_id is not None or not request.if_unmodified_since or "If-Match" in request.headers:
+        return {entry.path: content_id for entry in files}
+    for entry in files:
+        _check_date(request, entry)
+    return {entry.path: entry.content_id for entry in files}

@@ -12,7 +12,7 @@ from yarl import URL
 from costage.access.gateway.context import CLIENT, IDENTITY, decode_path, get_path, reject_fragment, run_query
 from costage.access.gateway.downloads import CONTENT_TYPE, format_modification_time
 from costage.access.gateway.listings import send_listing
-from costage.access.gateway.preconditions import fetch_expected_content_id, format_etag
+from costage.access.gateway.preconditions import check_listed_files, fetch_expected_content_id, format_etag
 from costage.client.copying import copy_file
 from costage.model.errors import PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
 from costage.model.paths import is_within
@@ -72,19 +72,20 @@ async def handle_delete(request: web.Request) -> web.Response:
     content_id, task_index = await fetch_expected_content_id(request), client.session.get_task_index()
     while True:
         try:
-            paths = await run_query(lambda: [entry.path for entry in client.list_directory(path, recursive=True)])
+            files = await run_query(lambda: list(client.list_directory(path, recursive=True)))
         except PathNotFoundError:
             # Clients delete a collection after its last file, with which it has vanished.
             if not request.path.endswith("/"):
                 raise
             return web.Response(status=204)
+        expected_ids = check_listed_files(request, content_id, files)
         # A batch removes nothing if one of its files has gone since the listing.
         with contextlib.suppress(PathNotFoundError):
-            if content_id is None:
-                await asyncio.to_thread(client.remove_outputs, paths)
+            if all(expected_id is None for expected_id in expected_ids.values()):
+                await asyncio.to_thread(client.remove_outputs, expected_ids)
             else:
-                for file_path in paths:
-                    removal = RemoveOutput(file_path, content_id, task_index, client.session.get_run_index())
+                for file_path, expected_id in expected_ids.items():
+                    removal = RemoveOutput(file_path, expected_id, task_index, client.session.get_run_index())
                     await asyncio.to_thread(client.session.call, removal)
             return web.Response(status=204)
 
@@ -109,16 +110,15 @@ async def handle_move_or_copy(request: web.Request) -> web.Response:
     content_id = await fetch_expected_content_id(request)
     overwrite = request.headers.get("Overwrite", "T").upper() == "T"
     try:
-        for entry in await run_query(lambda: client.list_complete_directory(path, recursive=True)):
-            target = new_path + entry.path.removeprefix(path)
+        files = await run_query(lambda: client.list_complete_directory(path, recursive=True))
+        for source, expected_id in check_listed_files(request, content_id, files).items():
+            target = new_path + source.removeprefix(path)
             if request.method == "MOVE":
                 task_index, run_index = client.session.get_task_index(), client.session.get_run_index()
-                rename = RenameOutput(entry.path, target, overwrite, content_id, task_index, run_index=run_index)
+                rename = RenameOutput(source, target, overwrite, expected_id, task_index, run_index=run_index)
                 await asyncio.to_thread(client.session.call, rename)
             else:
-                await asyncio.to_thread(
-                    copy_file, client, entry.path, target, overwrite=overwrite, content_id=content_id
-                )
+                await asyncio.to_thread(copy_file, client, source, target, overwrite=overwrite, content_id=expected_id)
     except PathExistsError as error:
         raise web.HTTPPreconditionFailed(text=f"{error}\n") from None
     return web.Response(status=201)

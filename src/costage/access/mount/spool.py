@@ -365,11 +365,16 @@ class OutputSpool:
             self._uploader.path, self.is_unlinked = new_path or path, new_path is None
 
     @contextmanager
-    def replace_target(self, request: RenameOutput) -> Iterator[None]:
+    def replace_target(self, request: RenameOutput, fetch_content_id: Callable[[str], int | None]) -> Iterator[None]:
         """Within `change_name`, make the content a replacement of the target, since no saved version moves there."""
         uploader = UpdateUploader(self._session, request.new_path, overwrite=request.overwrite)
         uploader.set_base(request.expected_target_id)
         uploader.is_append_only = False
+        if self.get_append_base() == ABSENT_CONTENT_ID and request.overwrite and request.expected_target_id is None:
+            # A new file that is only appended to must not replace what another client saves after the rename.
+            uploader.set_base(target_id := fetch_content_id(request.new_path))
+            uploader.is_append_only = target_id == ABSENT_CONTENT_ID
+            uploader.discards_unread_bytes = not uploader.is_append_only
         uploader.prepare_upload()
         yield
-        self._uploader, self.is_replacement, self._has_unsaved_changes = uploader, True, True
+        self._uploader, self.is_replacement, self._has_unsaved_changes = uploader, not uploader.is_append_only, True

@@ -296,7 +296,7 @@ class Tree:
             with contextlib.suppress(PathNotFoundError):
                 return self._send_request(request)
         # The saved version, if there is one, is not the file that the caller renames.
-        with spool.replace_target(request), contextlib.suppress(PathNotFoundError):
+        with spool.replace_target(request, self.fetch_content_id), contextlib.suppress(PathNotFoundError):
             if spool.is_replacement:
                 self._send_request(RemoveOutput(request.path, None, request.task_index, request.run_index))
 
