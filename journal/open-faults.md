@@ -16,6 +16,11 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | clients 5 | A Python program with an output open on the mount calls `sys.exit(3)` in the function that has the file, or fails with SIGINT ignored, or on Linux before 6.15. The partial output is complete; [its close looks deliberate](bug-clients-5-python-closes-before-failing.md). | `test_failed_python_program_leaves_its_open_output_incomplete` |
+| T17-4 | `cat`, `awk`, `tar` or a `set -e` loop fails with its output redirected to the mount. The partial output is complete, since [they close it first](bug-t17-4-failed-cat-completes-its-redirection.md). | `test_redirection_of_a_failed_cat_stays_incomplete` |
+| T17-7 | A mount has an unsaved append, and another client saves the output. `stat` and opens with `r+` or `a+` on that mount [get the superseded version](bug-t17-7-update-joins-a-stale-append.md). | `test_open_for_update_sees_a_replacement_of_a_file_with_an_unsaved_append` |
+| T17-3 | An unclosed, compressed or buffered pyarrow stream is released, other than at the end of an `except` clause or at exit. [Its destructor completes the output](bug-t17-3-destructor-of-an-arrow-stream.md). | `test_unclosed_arrow_stream_is_not_saved_when_its_function_returns` |
+| T17-8 | fsspec's `put` gets `maxdepth` and a local directory with brackets in its name. It [omits the last level](bug-t17-8-put-with-maxdepth.md). | `test_put_with_maxdepth_saves_the_files_of_a_directory_with_brackets` |
+| T17-9 | SIGTERM, SIGHUP or SIGKILL ends a `get`. Its truncated `.costage-*.part` files [stay in the resumed copy](bug-t17-9-temporary-files-of-a-killed-get.md). | `test_resumed_get_leaves_no_temporary_file` |
 | clients 11 | A glob on the mount matches no alias of an unfinished job, and its first command only passes the matches on, as in `cat $(ls [12]/0/x)`, or they are first opened after 30 s. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
@@ -36,6 +41,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | R12-4 | `python -c` runs in a directory of the mount, which its imports list. For 30 s it cannot read by name a file that another, unfinished job has saved below it, since [a glob looks the same](bug-l8-partial-results-outside-job-directory.md). The fix of R8-7 caused it. | `test_python_import_does_not_block_a_named_checkpoint` |
+| R14-1 | A signal handler writes during the `close` of an output with a cache or a compressor. [Its write raises `ValueError`](bug-r14-1-text-write-during-close.md), which ends the save unless the handler catches it. | `test_signal_handler_writes_through_a_cache_or_compressor_during_close` |
+| R14-3 | A signal handler writes to an output more often than a save takes. [The save restarts](bug-r14-3-periodic-handler-stalls-close.md) until its `timeout`, by default for ever. Since the fix of R14-1, that includes text files. | `test_close_ends_while_a_periodic_handler_writes` |
 | R8-9 | A rerun task resumes only from its output's size, a local file or an HTTPS read, and appends to that output outside the job's directory. It fails, since [a task that starts again looks the same](bug-r8-8-r8-9-checkpoint-evidence.md). The fix of R2-4 caused it. | `test_task_resumes_from_the_size_of_its_output` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
 | K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |

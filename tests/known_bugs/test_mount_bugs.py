@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+import costage
 from tests.known_bugs.support import (
     TIMEOUT,
     archive_dataset,
@@ -43,6 +44,32 @@ def test_failed_python_program_leaves_its_open_output_incomplete(testbed, mounts
     assert testbed.run_command("east", [sys.executable, "-c", program, f"{mounts[0]}{path}"]).returncode
     content, is_complete = read_output(testbed, path)
     check_promise(not is_complete, f"the partial content {content!r} is complete")
+
+
+@mark_known_bug("T17-4")
+def test_redirection_of_a_failed_cat_stays_incomplete(testbed, mounts, tmp_path):
+    path = f"/outputs/demo/{tmp_path.name}"
+    (tmp_path / "first").write_text("row 1")
+    script = f"cat {tmp_path}/first {tmp_path}/missing > {mounts[0]}{path}"
+    assert testbed.run_command("east", ["bash", "-c", script]).returncode
+    content, is_complete = read_output(testbed, path)
+    check_promise(not is_complete, f"the partial content {content!r} is complete")
+
+
+@mark_known_bug("T17-7")
+def test_open_for_update_sees_a_replacement_of_a_file_with_an_unsaved_append(testbed, mounts, tmp_path):
+    def read_replaced_file():
+        with open(f"{mounts[0]}{path}", "ab", buffering=0) as appender:
+            appender.write(b" row")
+            with costage.open(path, "wb") as file:
+                file.write(b"new")
+            with open(appender.name, "r+b") as file:
+                return file.read()
+
+    path = f"/outputs/demo/{tmp_path.name}"
+    save_output(testbed, path, b"old")
+    content = testbed.run_function("east", read_replaced_file)
+    check_promise(content.startswith(b"new"), f"read the superseded content {content!r}")
 
 
 @mark_known_bug("clients 11")

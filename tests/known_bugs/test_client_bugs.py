@@ -1,0 +1,87 @@
+"""Open bugs of the Python API and of copies."""
+
+import signal
+import sys
+from contextlib import suppress
+from unittest.mock import patch
+
+import fsspec
+import pyarrow
+import pytest
+
+import costage
+from costage.client.session import Session
+from costage.protocol.upload_api import OpenUpload
+from tests.cluster.test_signal_saves import write_text_during_close
+from tests.known_bugs.support import check_promise, mark_known_bug, read_output, run_costage, save_output
+
+
+@mark_known_bug("T17-3")
+def test_unclosed_arrow_stream_is_not_saved_when_its_function_returns(testbed):
+    def write_rows():
+        stream = pyarrow.output_stream(costage.open(path, "wb"), buffer_size=4096)
+        stream.write(b"row 1")
+
+    path = "/outputs/demo/unclosed"
+    testbed.run_function("east", write_rows)
+    content, is_complete = read_output(testbed, path)
+    check_promise(not is_complete, f"the unclosed content {content!r} is complete")
+
+
+@mark_known_bug("R14-1")
+@pytest.mark.parametrize("opener_name", ["cache", "gzip"])
+def test_signal_handler_writes_through_a_cache_or_compressor_during_close(testbed, opener_name):
+    result = testbed.run_function("east", write_text_during_close, f"/outputs/demo/{opener_name}", opener_name)
+    check_promise(result == (True, b"12"), "the handler's write raised ValueError")
+
+
+@mark_known_bug("R14-3")
+def test_close_ends_while_a_periodic_handler_writes(testbed):
+    def count_restarts():
+        def write_record(*_):
+            with suppress(ValueError):
+                file.write(b"x")
+
+        def call(session, request, **options):
+            if isinstance(request, OpenUpload) and len(upload_ids) < max_count:
+                upload_ids.add(request.reservation.spec.upload_id)
+                signal.raise_signal(signal.SIGALRM)
+            return original_call(session, request, **options)
+
+        original_call, upload_ids = Session.call, set()
+        signal.signal(signal.SIGALRM, write_record)
+        with patch.object(Session, "call", call), costage.open("/outputs/demo/periodic", "wb") as file:
+            file.write(b"x")
+        return len(upload_ids)
+
+    max_count = 20
+    check_promise(testbed.run_function("east", count_restarts) < max_count, "close ended only when the signals did")
+
+
+@mark_known_bug("T17-8")
+def test_put_with_maxdepth_saves_the_files_of_a_directory_with_brackets(testbed, tmp_path):
+    def put_directory():
+        fsspec.filesystem("costage").put(f"{source}/", "/outputs/demo/brackets", recursive=True, maxdepth=2)
+
+    source = tmp_path / "run[1]"
+    (source / "plots").mkdir(parents=True)
+    (source / "plots/b").write_text("b")
+    (source / "a").write_text("a")
+    testbed.run_function("east", put_directory)
+    check_promise(read_output(testbed, "/outputs/demo/brackets/plots/b") == (b"b", True), "plots/b was omitted")
+
+
+@mark_known_bug("T17-9")
+def test_resumed_get_leaves_no_temporary_file(testbed, tmp_path):
+    program = (
+        "import pathlib, signal\n"
+        "from costage.cli.main import main\n"
+        "pathlib.Path.replace = lambda *_: signal.raise_signal(signal.SIGKILL)\n"
+        "main()"
+    )
+    save_output(testbed, "/outputs/demo/resumed/rows", b"rows")
+    arguments = ["get", "-r", "--no-clobber", "/outputs/demo/resumed", str(tmp_path / "copy")]
+    assert testbed.run_command("east", [sys.executable, "-c", program, *arguments], check=False).returncode
+    run_costage(testbed, *arguments)
+    names = [path.name for path in (tmp_path / "copy").iterdir()]
+    check_promise(names == ["rows"], f"the copy has {names}")
