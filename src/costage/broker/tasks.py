@@ -83,7 +83,8 @@ class TaskOutputs:
         for job_id, cursor in list(cursors.items()):
             if remaining_count <= 0 or context.namespace.get_stale_kinds():
                 return
-            directory = get_job_output_directory(context.state.jobs[job_id].user, job_id)
+            job = context.state.jobs[job_id]
+            directory = get_job_output_directory(job.user, job_id)
             try:
                 for path in (directory, *(context.state.job_statuses[job_id].appended_paths or ())):
                     context.namespace.pending_names.check_tree(path)
@@ -91,7 +92,7 @@ class TaskOutputs:
                 continue  # The recovery search may yet add a file of an earlier attempt.
             outputs = list(itertools.islice(context.namespace.iterate_outputs(directory, cursor), remaining_count))
             superseded_outputs = select_superseded_outputs(context.state, job_id, outputs)
-            superseded_outputs += select_updated_outputs(context.state, job_id, outputs)
+            superseded_outputs += select_updated_outputs(job, context.state.job_statuses[job_id], outputs)
             self._names.move_superseded_outputs(now, superseded_outputs, job_id)
             if len(outputs) < remaining_count:
                 self._undo_appends(now, job_id)

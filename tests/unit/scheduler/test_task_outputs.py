@@ -712,3 +712,33 @@ def test_retry_of_a_completed_job_after_a_restore_does_not_repeat_an_append(mode
     model.call(RetryJob("1"), USER)
     with pytest.raises(ConflictError, match="would count twice"):
         append_to_output(Attempt(model), "rows", 0)
+
+
+def test_retry_keeps_an_updated_result_of_a_finished_task_that_had_resumed(model):
+    (attempt := Attempt(model)).save_file("checkpoint", task_index=0)
+    attempt = attempt.retry_tasks(0, 1)
+    attempt.call(RenameOutput(append_to_output(attempt, "checkpoint", 0).path, f"{ROOT}/1/0/rows", False))
+    append_to_output(call_as_user(attempt), "1/0/rows")
+    attempt.retry_tasks(1)
+    assert "1/0/rows" in list_names(model)
+
+
+def test_task_extends_a_checkpoint_that_it_began_after_an_exclusion(create_model):
+    model = create_model({"a": 4})
+    model.submit("/data/a", runtime=1000, worker_count=2)
+    attempt = Attempt(model)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    model.call(RetryJob("1", exclude=("/data/a/0003",)), USER)
+    (attempt := Attempt(model)).save_file("rows", task_index=1)
+    assert append_to_output(attempt.retry_tasks(1), "rows", 1).size == 200
+
+
+def test_retry_is_refused_while_a_job_runs_on_an_updated_file_of_its_task(model):
+    (attempt := Attempt(model)).save_file("1/1/rows", task_index=1)
+    output = append_to_output(call_as_user(attempt), "1/1/rows")
+    reader_id = model.submit(output.path, worker_count=1, runtime=1000)
+    model.wait_for_state(reader_id, "running")
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    with pytest.raises(ConflictError, match=f"input of job {reader_id}"):
+        model.call(RetryJob("1"), USER)

@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.specs import count_worker_slots, validate_spec
+from costage.broker.storage.shared_files import select_updated_outputs
 from costage.broker.tape.catalog_changes import get_file_sizes
 from costage.model.errors import ConflictError, PathNotFoundError, UsageError
 from costage.model.identity import Identity
@@ -34,9 +35,10 @@ from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT, Namespace
 def require_unread_outputs(context: BrokerContext, job: Job, status: JobStatus) -> None:
     """Raise if the retry would move aside an input of a running job."""
     indexes = {None, *list_unfinished_tasks(job, status), *job.excluded_tasks}
-    outputs = context.namespace.iterate_outputs(get_job_output_directory(job.user, job.job_id))
-    outputs = itertools.islice(outputs, MAX_SCANNED_ENTRY_COUNT)
+    directory = get_job_output_directory(job.user, job.job_id)
+    outputs = list(itertools.islice(context.namespace.iterate_outputs(directory), MAX_SCANNED_ENTRY_COUNT))
     paths = {each.file_id: each.path for each in outputs if each.job_id == job.job_id and each.task_index in indexes}
+    paths |= {each.file_id: each.path for each in select_updated_outputs(job, status, outputs)}
     for reader_id, reader in context.state.job_statuses.items() if paths else ():
         if reader.state is JobState.RUNNING and (file_ids := paths.keys() & context.state.jobs[reader_id].file_ids):
             raise ConflictError(f"{paths[min(file_ids)]} is an input of job {reader_id}: retry when that has ended")
@@ -134,9 +136,9 @@ def exclude_files(
     original_indexes = [*list_original_indexes(job), *[None] * job.secondary_count]
     excluded = [ExcludedFile(original_indexes[index], job.file_ids[index], sizes[index]) for index in sorted(indexes)]
     reduced_tasks = encode_task_set(range(len(tasks)) if has_unknown_shares else changed_tasks)
-    # A checkpoint may count files, so these tasks, and finished ones that run again, must start from the beginning.
+    # A finished task that runs again must start from the beginning.
     rerun_tasks = encode_task_set(set(range(len(tasks))).difference(finished_tasks, job.excluded_tasks))
-    reopened_tasks = unite_task_sets(reduced_tasks, subtract_task_set(rerun_tasks, earlier_unfinished_tasks))
+    reopened_tasks = subtract_task_set(rerun_tasks, earlier_unfinished_tasks)
     status = replace(status, reopened_tasks=unite_task_sets(status.reopened_tasks, reopened_tasks))
     reduced_tasks = unite_task_sets(reduced_tasks, job.reduced_tasks.get(last_attempt, b""))
     job = replace(

@@ -94,12 +94,24 @@ def _find_superseded_tasks(state: ClusterState, runs: tuple[TaskRuns, ...], job_
     return superseded_tasks
 
 
-def select_updated_outputs(state: ClusterState, job_id: int, outputs: list[Output]) -> list[Output]:
-    """Return those of `outputs` in which another writer has kept data of a superseded run of the job."""
-    # `plan_append_undo` decides about the files that the tasks share.
-    shared_paths = state.job_statuses[job_id].coupled_paths
-    others = (output for output in outputs if output.job_id != job_id and output.path not in shared_paths)
-    return [output for output in others if _find_superseded_tasks(state, output.task_runs, job_id)]
+def select_updated_outputs(job: Job, status: JobStatus, outputs: list[Output]) -> list[Output]:
+    """Return those of `outputs` in which another writer has kept data of the job, but of no finished task."""
+    uncounted_tasks = unite_task_sets(get_unfinished_tasks(job, status), encode_task_set(job.excluded_tasks))
+    return [
+        output
+        for output in outputs
+        # `plan_append_undo` decides about the files that the tasks share.
+        if output.job_id != job.job_id
+        and output.path not in status.coupled_paths
+        and (tasks := _collect_tasks(output.task_runs, job.job_id))
+        and not subtract_task_set(tasks, uncounted_tasks)
+    ]
+
+
+def _precedes_exclusion(job: Job, run: TaskRuns) -> bool:
+    """A checkpoint may count files, so a task that has since lost one must start from the beginning."""
+    task_sets = (tasks for attempt, tasks in job.reduced_tasks.items() if run.attempt <= attempt)
+    return run.job_id == job.job_id and any(decode_task_set(each) & decode_task_set(run.tasks) for each in task_sets)
 
 
 def _describe_superseded_data(path: str, tasks: bytes) -> str:
@@ -153,7 +165,8 @@ def require_counted_base(context: BrokerContext, identity: Identity, spec: Uploa
         )
     tasks = _find_superseded_tasks(state, base_runs, job_id)
     has_finished_run = subtract_task_set(tasks, status.reopened_tasks) != tasks
-    if has_finished_run or (tasks and _is_shared(runs, job_id)):
+    has_other_inputs = any(_precedes_exclusion(job, run) for run in base_runs)
+    if has_finished_run or has_other_inputs or (tasks and _is_shared(runs, job_id)):
         _record_appends(context, job_id, base.path, _collect_tasks(runs, job_id))
         raise TaskOverwriteError(f"{_describe_superseded_data(base.path, tasks)}: rename the file, and retry the job")
     has_continued = any(run.job_id == job_id and _find_counted_tasks(state, run, job, status) for run in base_runs)
