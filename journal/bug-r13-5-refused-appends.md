@@ -4,9 +4,9 @@
 
 **Symptom.** A correct job fails after a loss, until it is retried.
 
-**Cause.** A log looks like a result, and `ftruncate(fd, 0)` did not clear `stale_writers`.
+**Cause.** A log looks like a result, and `ftruncate(fd, 0)` does not clear `stale_writers`.
 
-**Fix.** A truncation to 0 bytes clears them. The log case is open: without the check, rows are doubled silently.
+**Fix.** None. Without the check, rows are doubled silently. Clearing `stale_writers` at a truncation
+[did that too](bug-r17-1-append-after-rewrite.md), and was undone.
 
-**Test.** `test_rerun_may_append_to_a_file_without_results_of_its_earlier_run`, and the expected failure
-`test_lost_task_may_append_to_its_log`.
+**Test.** The expected failure `test_lost_task_may_append_to_its_log_or_an_emptied_file`.

@@ -388,6 +388,21 @@ def test_rerun_repeats_no_append_under_a_lock_or_after_a_partial_truncation(job,
     assert job.run_attempt(script, [0], attempt=1, retry_id="") == ["output_failed"]
 
 
+@pytest.mark.parametrize(
+    "rewrite",
+    [
+        "sort -o rows rows",
+        "$PYTHON -c \"file = open('rows', 'r+'); text = file.read(); file.seek(0); file.truncate(); file.write(text)\"",
+    ],
+)
+def test_rerun_repeats_no_append_after_a_rewrite_in_place(job, rewrite):
+    (job.directory / "rows").touch()
+    script = f"{rewrite}; echo $I >> rows"
+    assert job.run_attempt(script, [0], retry_id="") == [""]
+    assert job.run_attempt(script, [0], attempt=1, retry_id="") == ["output_failed"]
+    assert (job.directory / "rows").read_text() == "0\n"
+
+
 def test_late_close_of_an_earlier_attempt_makes_no_new_data_stale(job, monkeypatch):
     def record_closes(tracer, open_files, record=write_tracer.WriteTracer._record_closes):
         if tracer._records.attempt:
@@ -415,7 +430,6 @@ def test_rerun_repeats_an_append_only_after_a_retry(job):
     [
         "echo header > rows-$I; echo 1 >> rows-$I",
         "rm -f rows-$I; echo 1 >> rows-$I; echo 2 >> rows-$I",
-        "echo header | sort -o rows-$I; echo 1 >> rows-$I",
         "(flock 9; echo $$ >&9) 9>> rows.lock",
         "exec >> rows; test $I = 0 -o -e lost; echo $I; echo $I >> rows",
         "echo $I | TMPDIR=$PWD/../unrelated tee -a ../unrelated/log",

@@ -189,7 +189,7 @@ class TaskWrites:
             size = _read_size(path)
         if size != record.size:
             record.size, record.idle_writers = size, b""
-        is_discarded = not size or mode in (WriteMode.REPLACE, WriteMode.REMOVE) or operation.flags & os.O_TRUNC
+        is_discarded = not size or mode in (WriteMode.REPLACE, WriteMode.REMOVE)
         record.stale_writers = b"" if is_discarded else subtract_task_set(record.stale_writers, record.idle_writers)
         if mode is not WriteMode.APPEND:
             return

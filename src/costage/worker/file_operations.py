@@ -157,8 +157,7 @@ def decode_call(call: SystemCall) -> FileOperation:
             return _decode_open(thread_id, descriptor, address, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
         case "truncate" | "ftruncate":
             path = _read_path(thread_id, descriptor, address if call.name == "truncate" else None, follows_link=True)
-            length = arguments[2 if call.name == "truncate" else 1]
-            return FileOperation(path, WriteMode.UPDATE, 0 if length else os.O_TRUNC)
+            return FileOperation(path, WriteMode.UPDATE)
         case "mmap":
             return FileOperation(_read_path(thread_id, arguments[4], None, follows_link=True), WriteMode.MAP)
         case "flock" | "fcntl":
