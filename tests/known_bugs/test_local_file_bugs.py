@@ -1,5 +1,8 @@
 """Local files whose use the supervisor misjudges."""
 
+import errno
+import sys
+
 import psutil
 import pytest
 
@@ -49,8 +52,11 @@ def test_lost_task_does_not_repeat_an_append_by_a_seek(testbed, tmp_path):
 
 
 @mark_known_bug("R13-5")
-def test_lost_task_may_append_to_its_log(testbed, tmp_path):
-    status = run_with_supervisor_loss(testbed, "date >> task-{index}.log", tmp_path)
+@pytest.mark.parametrize(
+    "script", ["date >> task-{index}.log", "echo header | sort -o rows-{index}; echo 1 >> rows-{index}"]
+)
+def test_lost_task_may_append_to_its_log_or_an_emptied_file(testbed, tmp_path, script):
+    status = run_with_supervisor_loss(testbed, script, tmp_path)
     assert status.state == "completed" or "would repeat its appends" in status.reason
     check_promise(status.state == "completed", status.reason)
 
@@ -61,6 +67,40 @@ def test_tasks_may_reuse_a_file_in_a_scratch_directory(testbed, tmp_path):
     status = run_script(testbed, script, tmp_path, files_per_task=1)
     assert status.state == "completed" or "overwrote '.scratch/input'" in status.reason
     check_promise(status.state == "completed", status.reason)
+
+
+@mark_known_bug("R17-6")
+@pytest.mark.parametrize(("name", "options"), [(".tmpinput", {}), (".input.tmp", {"output": "sum"})])
+def test_tasks_may_reuse_a_hidden_scratch_file(testbed, tmp_path, name, options):
+    script = f"echo 1 > sum; cd $COSTAGE_SUBMIT_DIRECTORY; echo {{index}} > {name}; cat {name}"
+    status = run_script(testbed, script, tmp_path, files_per_task=1, **options)
+    assert status.state == "completed" or f"overwrote '{name}'" in status.reason
+    check_promise(status.state == "completed", status.reason)
+
+
+READER_PROGRAM = """
+import ctypes, os, signal, sys
+libc = ctypes.CDLL(None, use_errno=True)  # Unlike os.open, this does not retry after EINTR.
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+for _ in range(100_000):
+    if (descriptor := libc.open(b"notes.txt", os.O_RDONLY)) < 0:
+        break
+    os.close(descriptor)
+signal.setitimer(signal.ITIMER_REAL, 0)
+print(ctypes.get_errno() if descriptor < 0 else 0)
+"""
+
+
+@mark_known_bug("R17-4")
+def test_signal_interrupts_no_read_only_open_of_a_copied_file(testbed, tmp_path):
+    (tmp_path / "notes.txt").write_text("COSTAGE_SUBMIT_DIRECTORY\n")
+    (tmp_path / "reader.py").write_text(READER_PROGRAM)
+    status = run_script(testbed, f"{sys.executable} reader.py > errno", tmp_path, output="errno", files_per_task=1)
+    assert status.state == "completed"
+    error_numbers = {int(read_output(testbed, f"/outputs/demo/{status.id}/{index}/errno")[0]) for index in (0, 1)}
+    assert error_numbers <= {0, errno.EINTR}
+    check_promise(error_numbers == {0}, "open failed with EINTR")
 
 
 @mark_known_bug("local 5")
