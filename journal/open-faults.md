@@ -28,8 +28,9 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R8-7 | On the mount, a pattern such as `skims/*/a` matches an unfinished job's files outside its directory, and they are first opened after 30 s, or by no descendant of the expanding process. The result is partial. | `test_piped_glob_does_not_omit_a_failed_task` |
 | T13-4 | Tasks append to a shared output, and resume from checkpoints. A retry moves that output to `earlier-attempts`, and the job completes without its rows; [moving the checkpoints too loses other results](bug-t13-4-checkpoints-of-moved-data.md). | `test_retry_keeps_the_shared_rows_of_tasks_that_resume_from_checkpoints` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
-| local 1 | A task appends to a local file, and runs again after `retry`, with `--output` or `--on-revoke requeue`, at another site, or untraced. Its rows are doubled, since [a log looks the same](bug-lost-task-repeats-local-appends.md). The error before a retry [names only one file](bug-r13-3-incomplete-append-error.md) (R13-3). | `test_retry_does_not_repeat_an_append_to_a_local_file` |
+| local 1 | A task appends to a local file, and runs again after `retry`, with `--output` or `--on-revoke requeue`, at another site, or untraced. Its rows are doubled, since [a log looks the same](bug-lost-task-repeats-local-appends.md). The error before a retry [names only one file](bug-r13-3-incomplete-append-error.md) (R13-3). A long broker outage [also requeues a job](bug-r17-2-requeue-after-lease-expiry.md) (R17-2). | `test_retry_does_not_repeat_an_append_to_a_local_file` |
 | local 2 | A task runs `touch -m` on a copied match of `--output`. It saves that file; [the fix was undone](bug-touched-trial-result.md). | `test_task_does_not_save_a_touched_trial_result` |
+| R17-7 | SIGTERM, SIGINT or SIGHUP kills a background writer within 1 s of its command's exit. The task completes with a partial result, since [`kill $!` looks the same](bug-r17-7-terminated-background-writer.md). | `test_writer_that_is_terminated_right_after_its_command_fails_it` |
 | R13-4 | A lost task has appended by a seek or in SQLite. Its rows are [doubled](bug-r13-4-undetected-appends.md). | `test_lost_task_does_not_repeat_an_append_by_a_seek` |
 | T15-1 | A task appended to an output under release 0.1, and another job or a user has appended since. A retry [adds the task's rows again](bug-t15-1-retry-of-unknown-tasks.md). | `test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer` |
 | R8-6 | A task renames a copied trial result to match `--output`, and touches it or appends to it, and 64 other data files are newer. Every task saves the trial's data. | `test_old_trial_result_is_not_extended_under_another_name` |
@@ -49,9 +50,12 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R12-1 | A task with several `{file}` runs or checked originals gets a signal without `SA_RESTART` in a shared, writable `mmap`. The call fails with `EINTR`. | `test_signal_interrupts_no_mapping_of_a_file_run` |
 | R12-3 | A task moves a copied parameter file into an output, and extends it. It fails, since [a trial's result looks the same](bug-r6-4-renamed-trial-result.md). The fix of R8-6 caused it. | `test_parameter_file_may_be_moved_into_an_output_and_extended` |
 | local 3 | Tasks write different texts to one status file, or reuse a scratch file that is neither named so nor temporary. They fail, since [a result looks the same](bug-undeclared-and-read-results.md). The fix of K9 caused it. | `test_tasks_may_overwrite_a_status_file` |
-| R13-5 | A lost task appends to its log. It [fails until a retry](bug-r13-5-refused-appends.md). The fix of local 1 caused it. | `test_lost_task_may_append_to_its_log` |
+| R13-5 | A lost task appends to its log, or to a file that it has emptied with `ftruncate`. It [fails until a retry](bug-r13-5-refused-appends.md). The fix of local 1 caused it. | `test_lost_task_may_append_to_its_log_or_an_emptied_file` |
 | R13-6 | Tasks reuse a file of which only the directory has a scratch name. They [fail](bug-r13-6-scratch-directories.md). The fix of K9 caused it. | `test_tasks_may_reuse_a_file_in_a_scratch_directory` |
-| local 5 | Concurrent tasks write their process ids to one file, and their reads are not traced. They fail, since [one may read it back](bug-r13-1-pid-file-read-back.md). The fix of R13-1 caused it. | `test_concurrent_tasks_may_share_a_pid_file` |
+| R17-4 | An `--output` job has several tasks, and its command or a copied file mentions `COSTAGE_SUBMIT_DIRECTORY`. A signal without `SA_RESTART` makes a read-only `open` [fail with `EINTR`](bug-r17-4-interrupted-reads.md). The fix of R13-1 caused it. | `test_signal_interrupts_no_read_only_open_of_a_copied_file` |
+| R17-5 | A command does not wait for its helper, whose child then gets SIGKILL from a handler or `PR_SET_PDEATHSIG`. The task [fails, sometimes by chance](bug-r17-5-helper-kills-its-child.md). The fix of unnoticed background kills caused it. | `test_terminated_helper_may_kill_its_child` |
+| R17-6 | Consecutive tasks reuse a scratch file in whose name `tmp` is no whole word, or one outside their private directories with `--output`. They [fail](bug-r17-6-scratch-names.md). The fix of R13-2 caused it. | `test_tasks_may_reuse_a_hidden_scratch_file` |
+| local 5 | Concurrent tasks write their process ids to one file, and their reads are not traced. They fail [even if nothing reads it](bug-r17-3-shared-pid-file.md) (R17-3), since [one may read it back](bug-r13-1-pid-file-read-back.md). The fix of R13-1 caused it. | `test_concurrent_tasks_may_share_a_pid_file` |
 | local 4 | Tasks on two machines use one node-local path, which has a single write record. A task that rewrites its own file fails. By the code, the other machine's write can also hide an overwrite. | `test_tasks_on_two_machines_may_use_equal_node_local_paths` |
 | K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
