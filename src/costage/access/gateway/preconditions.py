@@ -61,7 +61,7 @@ def check_listed_files(request: web.Request, content_id: int | None, files: list
 
     A directory has no time of its own, so If-Unmodified-Since applies to each file below it.
     """
-    if content_id is not None or not request.if_unmodified_since or "If-Match" in request.headers:
+    if content_id is not None or "If-Unmodified-Since" not in request.headers or "If-Match" in request.headers:
         return {entry.path: content_id for entry in files}
     for entry in files:
         _check_date(request, entry)

@@ -82,7 +82,7 @@ async def handle_delete(request: web.Request) -> web.Response:
         # A batch removes nothing if one of its files has gone since the listing.
         with contextlib.suppress(PathNotFoundError):
             if all(expected_id is None for expected_id in expected_ids.values()):
-                await asyncio.to_thread(client.remove_outputs, expected_ids)
+                await asyncio.to_thread(client.remove_outputs, list(expected_ids))
             else:
                 for file_path, expected_id in expected_ids.items():
                     removal = RemoveOutput(file_path, expected_id, task_index, client.session.get_run_index())
