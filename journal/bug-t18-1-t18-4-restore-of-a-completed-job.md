@@ -17,4 +17,7 @@ that only other writers are known to have saved since its submission.
 **Cost.** The status has a new optional field. Such a retry may ask for the rename of a file that has none of its data.
 
 **Limit.** If all control state is lost, nothing says that the job had completed, and the append can still be repeated. A file in the job's directory that another
-writer has updated after the completion does not move aside.
+writer has updated after the completion does not move aside, so a task that runs again may overwrite it.
+
+**R18-4.** A model that tested the first fix found that it took a replaced version for a removed one, so the rerun overwrote a user's correction. A path that has
+another version with data now reopens no task: `test_restore_does_not_reopen_the_task_whose_output_was_replaced_after_its_job_completed`.

@@ -629,8 +629,8 @@ def test_search_reopens_the_task_whose_output_has_lost_its_name(cluster, change)
     assert cluster.state.job_statuses[1].removed_tasks == encode_task_set([0])
 
 
-@pytest.mark.parametrize("change", [RenameOutput(PATH, f"{PATH}2", False), RemoveOutput(PATH)])
-def test_restore_reopens_the_task_whose_output_has_lost_its_name_after_its_job_completed(cluster, change):
+def back_up_and_complete_job(cluster):
+    """Return a backup in which job 1 is unfinished, and its finished task 0 has saved `PATH`."""
     output, context = cluster.save_output("first"), cluster.core.context
     context.apply(replace(output, job_id=1, task_index=0))
     spec = JobSpec(kind=JobKind.COMPUTE, dataset=("/data",))
@@ -638,10 +638,27 @@ def test_restore_reopens_the_task_whose_output_has_lost_its_name_after_its_job_c
     context.apply(status := JobStatus(1, JobState.FAILED, ended_at=cluster.now, finished_tasks=encode_task_set([0])))
     backup = cluster.create_backup()
     context.apply(replace(status, state=JobState.COMPLETED))
+    return backup
+
+
+@pytest.mark.parametrize("change", [RenameOutput(PATH, f"{PATH}2", False), RemoveOutput(PATH)])
+def test_restore_reopens_the_task_whose_output_has_lost_its_name_after_its_job_completed(cluster, change):
+    backup = back_up_and_complete_job(cluster)
     cluster.acknowledge_request(change)
     for _ in range(2):
         cluster.restore_backup(backup, has_present_state=True)
         assert cluster.state.job_statuses[1].removed_tasks == encode_task_set([0])
+
+
+@pytest.mark.parametrize("has_late_server", [False, True])
+def test_restore_does_not_reopen_the_task_whose_output_was_replaced_after_its_job_completed(cluster, has_late_server):
+    backup, output = back_up_and_complete_job(cluster), cluster.save_output("correction")
+    cluster.advance_time(5)
+    cluster.stopped.update(["west-0"] * has_late_server)
+    cluster.restore_backup(backup, has_present_state=True)
+    cluster.stopped.clear()
+    cluster.run_search()
+    assert (cluster.get_content_ids(), cluster.state.job_statuses[1].removed_tasks) == ({PATH: output.content_id}, b"")
 
 
 def test_listing_waits_for_an_output_that_has_moved_to_late_servers(cluster):

@@ -155,6 +155,10 @@ class PieceSearch:
         self._suspect_file_ids = {each.file_id for each in pending_outputs if each.may_be_removed}
         """The outputs that lose their names unless a server has their data."""
         self._labels = {each.content_id: each.label for each in pending_outputs if each.label}
+        self._labelled_ids = defaultdict[str, set[int]](set)
+        """By path, the outputs with data that the present state had given it before the restore."""
+        for label in (label for label in self._labels.values() if label.size):
+            self._labelled_ids[label.path].add(label.content_id)
         """By content id, the latest label, or else the manifest's name, until the output has that name."""
 
     def observe_change(self, old: Change | None, new: Change | None) -> None:
@@ -370,13 +374,22 @@ class PieceSearch:
         self._runner.apply_changes(replace(replica, state=ReplicaState.DELETING) for replica in replicas)
         self._runner.apply_changes([Removal("Output", output.path)])
         self._context.record_output_deletion(output, "it was deleted or replaced after the restored state")
-        self._reopen_tasks(output)
+        # A displaced output has its former path in its label.
+        self._reopen_tasks(output, self._labels.get(output.content_id, output).path)
 
-    def _reopen_tasks(self, output: Output) -> None:
-        """`output` has lost its name. A complete present state has recorded that, unless the job had completed."""
+    def _has_other_version(self, path: str, content_id: int) -> bool:
+        holder = self._context.namespace.get_output(path)
+        holder_ids = {holder.content_id} if holder and holder.size else set()
+        return bool(holder_ids.union(self._labelled_ids.get(path, ())) - {content_id})
+
+    def _reopen_tasks(self, output: Output, path: str) -> None:
+        """`output` has lost `path`. A complete present state has recorded that, unless the job had completed."""
         job_ids = filter(None, {output.job_id, *(run.job_id for run in output.task_runs)})
-        if any(recovery.missing_names is not MissingNames.NONE for recovery in self._state.recoveries.values()) or any(
-            status.was_completed for _, status in filter(None, map(self._context.namespace.find_job, job_ids))
+        jobs = map(self._context.namespace.find_job, job_ids)
+        # A rerun would overwrite a user's correction.
+        if any(recovery.missing_names is not MissingNames.NONE for recovery in self._state.recoveries.values()) or (
+            any(status.was_completed for _, status in filter(None, jobs))
+            and not self._has_other_version(path, output.content_id)
         ):
             record_removed_results(self._context, self._state.time, Identity(output.owner), [output])
 
@@ -442,7 +455,7 @@ class PieceSearch:
                 # The label stays, because the tombstone or label of the path's holder may be on a late server.
                 self._assign_name(replace(label, file_id=file_id))
                 if label.renamed_at > output.renamed_at:
-                    self._reopen_tasks(output)
+                    self._reopen_tasks(output, output.path)
             else:
                 del self._labels[content_id]
                 if (pending := self._state.pending_outputs.get(content_id)) and pending.file_id < 0:
