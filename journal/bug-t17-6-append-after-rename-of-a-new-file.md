@@ -7,10 +7,10 @@ had appended to `log` since.
 
 **Cause.** The rename of unsaved content commits nothing, and made the next save an unconditional replacement.
 
-**Fix.** The rename of a new file that has only appends looks its target up. If that is absent, the bytes are appended to whatever is saved meanwhile.
-Otherwise the save replaces only that version.
+**Fix.** The rename of a new file that has only appends looks its target up, and the save replaces only that version.
+Appending the bytes to a target that had been absent [concatenated replacements](bug-r19-1-concatenated-replacements.md), and was undone.
 
-**Cost.** One lookup. With an existing target, the `close` fails with `EIO` after another client's save.
+**Cost.** One lookup. The `close` fails with `EIO` after another client's save.
 
 **Limit.** Other clients see the renamed content only after its next save. A file with other writes than appends still replaces later saves, as one
 that is opened with `O_TRUNC` does.

@@ -42,6 +42,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
+| R19-1 | A new `O_APPEND` file is renamed on the mount while it is open, and another client saves that name. Its close [fails with `EIO`](bug-r19-1-concatenated-replacements.md). The fix of T17-6 caused it. | `test_later_rename_of_an_open_appended_file_replaces_an_earlier_one` |
 | R12-4 | `python -c` runs in a directory of the mount, which its imports list. For 30 s it cannot read by name a file that another, unfinished job has saved below it, since [a glob looks the same](bug-l8-partial-results-outside-job-directory.md). The fix of R8-7 caused it. | `test_python_import_does_not_block_a_named_checkpoint` |
 | R14-1 | A signal handler writes during the `close` of an output with a cache or a compressor. [Its write raises `ValueError`](bug-r14-1-text-write-during-close.md), which ends the save unless the handler catches it. | `test_signal_handler_writes_through_a_cache_or_compressor_during_close` |
 | R14-3 | A signal handler writes to an output more often than a save takes. [The save restarts](bug-r14-3-periodic-handler-stalls-close.md) until its `timeout`, by default for ever. Since the fix of R14-1, that includes text files. | `test_close_ends_while_a_periodic_handler_writes` |
@@ -57,6 +58,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R17-5 | A command does not wait for its helper, whose child then gets SIGKILL from a handler or `PR_SET_PDEATHSIG`. The task [fails, sometimes by chance](bug-r17-5-helper-kills-its-child.md). The fix of unnoticed background kills caused it. | `test_terminated_helper_may_kill_its_child` |
 | R17-6 | Consecutive tasks reuse a scratch file in whose name `tmp` is no whole word, or one outside their private directories with `--output`. They [fail](bug-r17-6-scratch-names.md). The fix of R13-2 caused it. | `test_tasks_may_reuse_a_hidden_scratch_file` |
 | local 5 | Concurrent tasks write their process ids to one file, and their reads are not traced. They fail [even if nothing reads it](bug-r17-3-shared-pid-file.md) (R17-3), since [one may read it back](bug-r13-1-pid-file-read-back.md). The fix of R13-1 caused it. | `test_concurrent_tasks_may_share_a_pid_file` |
+| R17-8 | A running task's reaper stalls for 3 s before it [records a close](bug-late-close-records.md). The file counts as open, and its next writer fails, also under a lock. | `test_late_close_record_of_a_running_task_fails_no_lock_holder` |
 | local 4 | Tasks on two machines use one node-local path, which has a single write record. A task that rewrites its own file fails. By the code, the other machine's write can also hide an overwrite. | `test_tasks_on_two_machines_may_use_equal_node_local_paths` |
 | K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
@@ -86,7 +88,9 @@ None has a test yet.
 
 Models found these by reading, or saw them once. None has been tried.
 
-- If a running task's reaper stalls for 3 s before it records a close, the file counts as open, and its next writer can fail.
+- One read of a replaced output never ended, after disks at both of its sites were lost 16 s apart.
+- After two upgrades, a restore of the oldest backup awaited drained, erased servers again.
+- A rename of a file that another mount has open for appending once left the target incomplete, and recreated an empty source.
 - On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
 - `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` failed once, and its output is lost. It then passed over 130 times, also with stalled
   processes and in either order of its tasks. An earlier version needed task 0 to start first, which may have been the cause.

@@ -26,6 +26,9 @@ documents, all others are unchecked for this release, except by the test suite.
 | P65, P68 to P70, P72, P77, P92, P101, P102 | b57c579 | About 60 programs on the mount and a local disk, the libraries and the released examples, with and without root, without faults; found T11-1 to T11-14 |
 | P85 to P87, P90, P91, P99, P100, P103 | b57c579 | One run each of key rotation, bans, quotas, a site's removal, configuration changes and `join` archives; found T12-1 to T12-7 |
 | P1, P2, P5, P15 to P19, P25, P27, P46 | 762bfe3 | Three recorded histories with erased and reverted disks and a lost site: 3,072 file requests and 94 jobs; clean. Directed cases found T13-1 to T13-4. |
+| P1, P2, P5, P15 to P20, P24, P25, P27, P28, P36, P46 | e786f2a | Six recorded histories with kills, partitions, lost disks and sites, and restores; no lost save or wrong byte. Directed cases found T16-1 to T16-5. |
+| P15, P17 to P19, P65, P68 to P70, P72 | e786f2a | 1,450 conditional changes under faults, 110 mount sequences, 200 globs and 25 failing writers; found T17-1 to T17-9 |
+| P11, P85 to P88, P90, P93 | e786f2a | One run each of a site's drain and removal, restores, and upgrades from both releases; found T18-1 to T18-4 |
 
 The first row's promises are those of the three histories together. The histories ran on an overloaded machine.
 

@@ -260,8 +260,9 @@ def test_close_of_a_renamed_new_file_keeps_a_later_append(testbed, tmp_path):
                 save_file(path, b" library", "ab")
 
     def run_cases(path):
-        append_after_rename(path)
-        assert read_file(path) == b" library mount"
+        with pytest.raises(OSError, match="Input/output error"):
+            append_after_rename(path)
+        assert read_file(path) == b" library"
         append_after_rename(path, has_other_writer=False)
         assert read_file(path) == b" mount"
         with pytest.raises(OSError, match="Input/output error"):
@@ -270,6 +271,20 @@ def test_close_of_a_renamed_new_file_keeps_a_later_append(testbed, tmp_path):
 
     with run_mount(testbed, "east", tmp_path / "mount"):
         testbed.run_function("east", run_cases, "/outputs/demo/renamed-log")
+
+
+@require_programs("fusermount3")
+def test_close_of_a_renamed_new_file_does_not_extend_another_replacement(testbed, tmp_path):
+    def replace_twice(path):
+        mounted_path = f"{tmp_path}/mount{path}"
+        with contextlib.suppress(OSError), open(f"{mounted_path}.new", "ab", buffering=0) as file:
+            file.write(b"mount")
+            os.rename(file.name, mounted_path)
+            save_file(path, b"library")
+        return read_file(path)
+
+    with run_mount(testbed, "east", tmp_path / "mount"):
+        assert testbed.run_function("east", replace_twice, "/outputs/demo/replaced-twice") == b"library"
 
 
 def test_date_precondition_of_a_directory_covers_its_files(testbed):

@@ -7,6 +7,7 @@ import psutil
 import pytest
 
 from costage.testbed import wait_until
+from costage.worker.write_tracer import WriteTracer
 from tests.known_bugs.support import (
     TIMEOUT,
     archive_dataset,
@@ -106,6 +107,16 @@ def test_signal_interrupts_no_read_only_open_of_a_copied_file(testbed, tmp_path)
 @mark_known_bug("local 5")
 def test_concurrent_tasks_may_share_a_pid_file(job):  # noqa: F811
     script = f"until test $I = 0 -o -e ready0; do sleep 0.01; done; echo $$ > shell-id; {BARRIER}"
+    reason_codes = job.run_attempt(script, is_concurrent=True)
+    assert set(reason_codes) <= {"", OVERWRITTEN}
+    check_promise(reason_codes == ["", ""], f"the tasks ended with {reason_codes}")
+
+
+@mark_known_bug("R17-8")
+def test_late_close_record_of_a_running_task_fails_no_lock_holder(job, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(WriteTracer, "_watch_descriptors", lambda _: None)
+    update = "flock log $PYTHON -c \"file = open('log', 'r+'); file.seek(0, 2); file.write('$I')\""
+    script = f"until test $I = 0 -o -e ready0; do sleep 0.01; done; touch log; {update} || true; {BARRIER}"
     reason_codes = job.run_attempt(script, is_concurrent=True)
     assert set(reason_codes) <= {"", OVERWRITTEN}
     check_promise(reason_codes == ["", ""], f"the tasks ended with {reason_codes}")

@@ -72,6 +72,23 @@ def test_open_for_update_sees_a_replacement_of_a_file_with_an_unsaved_append(tes
     check_promise(content.startswith(b"new"), f"read the superseded content {content!r}")
 
 
+@mark_known_bug("R19-1")
+def test_later_rename_of_an_open_appended_file_replaces_an_earlier_one(testbed, mounts, tmp_path):
+    def rename_open_files():
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            files = [stack.enter_context(open(f"{mounts[index]}{path}.{index}", "ab", buffering=0)) for index in (0, 1)]
+            for index, file in enumerate(files):
+                file.write(b"%d" % index)
+                os.rename(file.name, f"{mounts[index]}{path}")
+            files[0].close()
+
+    path = f"/outputs/demo/{tmp_path.name}"
+    testbed.run_function("east", rename_open_files)
+    content, _ = read_output(testbed, path)
+    assert content in (b"0", b"1")
+    check_promise(content == b"1", "the close of the file that was renamed last has failed")
+
+
 @mark_known_bug("clients 11")
 def test_shell_wildcard_does_not_skip_a_failed_job(testbed, mounts, tmp_path):
     job_pattern = run_job_pair(testbed, tmp_path, "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/log.txt")

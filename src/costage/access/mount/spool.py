@@ -372,9 +372,8 @@ class OutputSpool:
         uploader.is_append_only = False
         if self.get_append_base() == ABSENT_CONTENT_ID and request.overwrite and request.expected_target_id is None:
             # A new file that is only appended to must not replace what another client saves after the rename.
-            uploader.set_base(target_id := fetch_content_id(request.new_path))
-            uploader.is_append_only = target_id == ABSENT_CONTENT_ID
-            uploader.discards_unread_bytes = not uploader.is_append_only
+            uploader.set_base(fetch_content_id(request.new_path))
+            uploader.is_append_only, uploader.discards_unread_bytes = False, True
         uploader.prepare_upload()
         yield
-        self._uploader, self.is_replacement, self._has_unsaved_changes = uploader, not uploader.is_append_only, True
+        self._uploader, self.is_replacement, self._has_unsaved_changes = uploader, True, True
