@@ -11,7 +11,8 @@
 **Rejected.** With `closed` true during the save, a handler's `close` of the wrapper would return before the acknowledgement. Without buffering from
 the start, every write is slower, and a handler could interrupt a compressor at any write.
 
-**Cost.** The `close` of a text output scans the heap. It misses a wrapper that is older than a `gc.freeze()`.
+**Cost.** The `close` of a text output scans the heap: with 5 million lists, its CPU time rose from 12 to 165 ms (R19-2).
+It [misses some wrappers](bug-r19-4-text-write-through-a-buffer.md).
 
 **Still open.** A cache's local file and a compressor are closed before the save, so the handler's write raises `ValueError`.
 

@@ -10,6 +10,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
 | K9, K3, T8-8 | Tasks or `{file}` runs overwrite a local result that [looks like no result](bug-k9-local-writes.md): it is in a cache or a temporary directory, is hidden or outside the submit directory and written under a lock, was read before the next run or, if it is hidden or outside and named as a scratch file, the next task, or is written by a daemon such as `sshd`. The job completes. | `test_tasks_do_not_overwrite_a_result_in_a_cache_directory` |
 | D10 | All control state and both replicas of an output are lost, and a surviving disk has the tombstone of a move since the backup. The output [counts as removed](bug-restore-removes-lost-output.md), so datasets shrink. | `test_lost_output_that_has_moved_since_the_backup_stays_listed` |
+| R19-4 | A signal handler writes during the `close` of a text wrapper that has a `BufferedWriter`, or is older than a `gc.freeze()`. [The record is lost](bug-r19-4-text-write-through-a-buffer.md). | `test_handlers_text_write_during_close_passes_a_buffered_writer` |
 
 ## Wrong answers
 

@@ -1,5 +1,6 @@
 """Open bugs of the Python API and of copies."""
 
+import io
 import signal
 import sys
 from contextlib import suppress
@@ -12,7 +13,7 @@ import pytest
 import costage
 from costage.client.session import Session
 from costage.protocol.upload_api import OpenUpload
-from tests.cluster.test_signal_saves import write_text_during_close
+from tests.cluster.test_signal_saves import interrupt_request, write_text_during_close
 from tests.known_bugs.support import check_promise, mark_known_bug, read_output, run_costage, save_output
 
 
@@ -26,6 +27,20 @@ def test_unclosed_arrow_stream_is_not_saved_when_its_function_returns(testbed):
     testbed.run_function("east", write_rows)
     content, is_complete = read_output(testbed, path)
     check_promise(not is_complete, f"the unclosed content {content!r} is complete")
+
+
+@mark_known_bug("R19-4")
+def test_handlers_text_write_during_close_passes_a_buffered_writer(testbed):
+    def write_text():
+        file = io.TextIOWrapper(io.BufferedWriter(costage.open(path, "wb")))
+        with interrupt_request(OpenUpload, lambda: file.write("2")), file:
+            file.write("1")
+
+    path = "/outputs/demo/buffered-text"
+    testbed.run_function("east", write_text)
+    content, is_complete = read_output(testbed, path)
+    assert is_complete
+    check_promise(content == b"12", f"the complete output has {content!r}")
 
 
 @mark_known_bug("R14-1")
