@@ -11,3 +11,6 @@
 **Test.** `test_repetition_compares_the_inputs_that_remain`.
 
 **Limit.** While a path is missing, further removals are no conflict.
+
+**R18-6.** A model that tested the first fix found that 100,000 paths stalled the broker for 8 s. Archive files are now looked up in one query:
+`test_repetition_looks_up_the_remaining_archive_paths_together`.

@@ -35,6 +35,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R17-7 | SIGTERM, SIGINT or SIGHUP kills a background writer within 1 s of its command's exit. The task completes with a partial result, since [`kill $!` looks the same](bug-r17-7-terminated-background-writer.md). | `test_writer_that_is_terminated_right_after_its_command_fails_it` |
 | R13-4 | A lost task has appended by a seek or in SQLite. Its rows are [doubled](bug-r13-4-undetected-appends.md). | `test_lost_task_does_not_repeat_an_append_by_a_seek` |
 | T15-1 | A task appended to an output under release 0.1, and another job or a user has appended since. A retry [adds the task's rows again](bug-t15-1-retry-of-unknown-tasks.md). | `test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer` |
+| R18-8 | A user updated a failed task's file in the job's directory under an earlier release. A retry [does not move it aside](bug-r18-8-file-updated-under-an-earlier-release.md), so its rows count. | `test_retry_moves_a_file_aside_that_a_user_has_updated_under_an_earlier_release` |
 | R8-6 | A task renames a copied trial result to match `--output`, and touches it or appends to it, and 64 other data files are newer. Every task saves the trial's data. | `test_old_trial_result_is_not_extended_under_another_name` |
 | K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
 

@@ -102,6 +102,19 @@ def test_other_users_take_no_reserved_output_space(site_count, quota):
     check_promise(upload_count >= 8, f"{upload_count} of the 8 uploads within the reservation were accepted")
 
 
+@mark_known_bug("R18-8")
+def test_retry_moves_a_file_aside_that_a_user_has_updated_under_an_earlier_release():
+    files = [File(f"/data/a/{index}", FILE_SIZE, "a", index) for index in range(2)]
+    model = CheckedModel(build_model_config(Topology(sites=SITES)), files)
+    model.submit("/data/a", worker_count=2, runtime=1000)
+    append_as_tasks(attempt := Attempt(model), "1/1/rows", 1)
+    append_as_tasks(call_as_user(attempt), "1/1/rows", None)
+    (output,) = model.state.outputs.values()
+    model.core.context.apply(replace(output, task_runs=(), inherited_results=()))
+    attempt.retry_tasks(1)
+    check_promise(output.path not in model.state.outputs, "the failed run's rows stay in the result")
+
+
 @mark_known_bug("T15-1")
 def test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer():
     files = [File(f"/data/a/{index}", FILE_SIZE, "a", index) for index in range(2)]

@@ -8,6 +8,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import asdict, replace
 
+from costage.broker.jobs.repetitions import check_repetition
 from costage.broker.storage.shared_files import MAX_APPENDED_PATH_COUNT
 from costage.client import jobs
 from costage.model.errors import (
@@ -742,3 +743,32 @@ def test_retry_is_refused_while_a_job_runs_on_an_updated_file_of_its_task(model)
     attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
     with pytest.raises(ConflictError, match=f"input of job {reader_id}"):
         model.call(RetryJob("1"), USER)
+
+
+def test_retry_of_a_completed_job_after_a_restore_extends_the_copy_that_it_has_asked_for(model):
+    attempt = Attempt(model)
+    saved_status = replace(model.state.job_statuses[1], state=JobState.FAILED, ended_at=model.now)
+    call_as_user(attempt).save_file("rows")
+    append_to_output(attempt, "rows", 0)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.COMPLETED)
+    present = Mock(jobs=dict(model.state.jobs), job_statuses=dict(model.state.job_statuses))
+    model.core.context.apply(saved_status)
+    keep_present_reruns(model.state, present)
+    model.call(RetryJob("1"), USER)
+    assert "replace it with a copy" in model.wait_for_state(1, "failed").reason
+    call_as_user(attempt).save_file("rows", overwrite=True)
+    model.call(RetryJob("1"), USER)
+    assert append_to_output(Attempt(model), "rows", 0).size == 200
+
+
+@pytest.mark.parametrize("archive_path", ["/data/a", "/data//a/0001", "/data/a/*1"])
+def test_repetition_looks_up_the_remaining_archive_paths_together(model, archive_path):
+    context = model.core.context
+    job, status = model.state.jobs[1], model.state.job_statuses[1]
+    spec = replace(job.spec, dataset=("/data/removed", "/data/a/0000", archive_path))
+    job = replace(job, spec=spec, file_ids=job.file_ids[:1])
+    context.namespace.resolve_dataset = resolve_dataset = Mock(wraps=context.namespace.resolve_dataset)
+    with pytest.raises(ConflictError, match="gained 1 and lost 0"):
+        check_repetition(context, USER, spec, job, status)
+    assert resolve_dataset.call_count <= 2

@@ -1,6 +1,7 @@
 """Decides whether a submission repeats the one that created the job of the same name."""
 
 import contextlib
+import glob
 import re
 
 from costage.broker.context import BrokerContext
@@ -8,6 +9,7 @@ from costage.broker.jobs.datasets import resolve_files, summarize_dataset
 from costage.model.errors import ConflictError, PathNotFoundError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobSpec, JobStatus
+from costage.model.paths import URL_PREFIX, is_output_path, normalize_path
 
 _SESSION_VARIABLE = re.compile(
     r"_|SHLVL|(OLD)?PWD|DISPLAY|XAUTHORITY|WINDOW(ID)?|STY|COLUMNS|LINES|GPG_TTY|KRB5CCNAME|COSTAGE_(CONFIG|SITE)"
@@ -19,13 +21,18 @@ _MAX_LISTED_VARIABLE_COUNT = 10
 
 def _resolve_remaining_files(context: BrokerContext, identity: Identity, spec: JobSpec) -> set[int]:
     """Return the file ids of each of the job's paths that still matches a file."""
-    datasets, file_ids = context.state.datasets, set[int]()
+    namespace, paths = context.namespace, set[str]()
     for name in (*spec.dataset, *spec.secondary):
-        dataset = datasets.get(name)
-        for path in dataset.paths if dataset and all(map(identity.can_stat, dataset.paths)) else [name]:
-            with contextlib.suppress(PathNotFoundError):
-                files = context.namespace.resolve_dataset([path], identity, allow_incomplete=True)
-                file_ids.update(file.file_id for file in files)
+        if name.startswith(("/", URL_PREFIX)):
+            paths.add(normalize_path(name))
+        elif (dataset := context.state.datasets.get(name)) and all(map(identity.can_stat, dataset.paths)):
+            paths.update(map(normalize_path, dataset.paths))
+    # One lookup for each path of a long list would stall the broker.
+    file_ids = set(namespace.catalog.find_file_ids(paths))
+    other_paths = {path for path in paths if path == "/" or is_output_path(path) or glob.has_magic(path)}
+    for path in sorted(other_paths | namespace.catalog.find_directories(paths)):
+        with contextlib.suppress(PathNotFoundError):
+            file_ids.update(file.file_id for file in namespace.resolve_dataset([path], identity, allow_incomplete=True))
     return file_ids
 
 

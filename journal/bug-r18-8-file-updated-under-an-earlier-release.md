@@ -1,0 +1,11 @@
+# R18-8: a file that a user updated under an earlier release stays in the result (open)
+
+**Found by.** A model that tested [T16-3](bug-t16-3-updated-file-of-a-failed-task.md) across an upgrade.
+
+**How it showed.** A user appended to a failed task's file before the upgrade. After `retry --exclude`, the result had the excluded file's data.
+
+**Cause.** That release recorded no `task_runs`, so the record equals that of a file which the user has saved there on purpose.
+
+**Fix.** None was tried. Moving every user's file out of a task's directory would remove those too.
+
+**Test.** `test_retry_moves_a_file_aside_that_a_user_has_updated_under_an_earlier_release`, an expected failure.
