@@ -12,5 +12,5 @@
 
 **Limit.** While a path is missing, further removals are no conflict.
 
-**R18-6.** A model that tested the first fix found that 100,000 paths stalled the broker for 8 s. Archive files are now looked up in one query:
+**R18-6.** A model that tested the first fix found that 100,000 paths stalled the broker for 8 s. Archive files are now looked up together, which still adds to the submission's time:
 `test_repetition_looks_up_the_remaining_archive_paths_together`.

@@ -21,13 +21,14 @@ _MAX_LISTED_VARIABLE_COUNT = 10
 
 def _resolve_remaining_files(context: BrokerContext, identity: Identity, spec: JobSpec) -> set[int]:
     """Return the file ids of each of the job's paths that still matches a file."""
-    namespace, paths = context.namespace, set[str]()
+    namespace, paths = context.namespace, list[str]()
     for name in (*spec.dataset, *spec.secondary):
         if name.startswith(("/", URL_PREFIX)):
-            paths.add(normalize_path(name))
+            paths.append(normalize_path(name))
         elif (dataset := context.state.datasets.get(name)) and all(map(identity.can_stat, dataset.paths)):
-            paths.update(map(normalize_path, dataset.paths))
+            paths.extend(map(normalize_path, dataset.paths))
     # One lookup for each path of a long list would stall the broker.
+    paths.sort()
     file_ids = set(namespace.catalog.find_file_ids(paths))
     other_paths = {path for path in paths if path == "/" or is_output_path(path) or glob.has_magic(path)}
     for path in sorted(other_paths | namespace.catalog.find_directories(paths)):
