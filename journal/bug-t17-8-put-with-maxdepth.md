@@ -6,6 +6,6 @@
 
 **Cause.** `put` escapes the name into a glob, for whose matches fsspec uses `maxdepth - 1`.
 
-**Open; no code was tried.**
+**Fix.** With `maxdepth`, the glob matches the directory's entries, which are the first level. This also works in a list of sources.
 
-**Test.** The expected failure `test_put_with_maxdepth_saves_the_files_of_a_directory_with_brackets`.
+**Test.** `test_put_with_maxdepth_saves_the_files_of_a_directory_with_brackets`.

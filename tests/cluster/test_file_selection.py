@@ -104,3 +104,19 @@ def test_fsspec_put_takes_an_existing_directory_literally_and_skips_no_linked_on
         assert not filesystem.exists("/outputs/demo/tree")
 
     testbed.run_function("east", upload_files)
+
+
+@pytest.mark.parametrize("maxdepth", [1, 2])
+def test_put_with_maxdepth_saves_the_files_of_a_directory_with_brackets(testbed, tmp_path, maxdepth):
+    def put_directory():
+        filesystem = fsspec.filesystem("costage")
+        filesystem.put(f"{source}/", f"{root}/tree", recursive=True, maxdepth=maxdepth)
+        filesystem.put([str(source)], f"{root}/list", recursive=True, maxdepth=maxdepth)
+        return [path.removeprefix(f"{root}/") for path in filesystem.find(root)]
+
+    source, root = tmp_path / "run[1]", f"/outputs/demo/maxdepth-{maxdepth}"
+    (source / "plots/old").mkdir(parents=True)
+    for name in (".a", "plots/b", "plots/old/c"):
+        (source / name).write_text(name)
+    expected_names = ["list/.a", "tree/.a"] + ["list/b", "tree/plots/b"] * (maxdepth - 1)
+    assert testbed.run_function("east", put_directory) == sorted(expected_names)

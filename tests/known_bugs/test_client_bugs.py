@@ -6,7 +6,6 @@ import sys
 from contextlib import suppress
 from unittest.mock import patch
 
-import fsspec
 import pyarrow
 import pytest
 
@@ -71,19 +70,6 @@ def test_close_ends_while_a_periodic_handler_writes(testbed):
 
     max_count = 20
     check_promise(testbed.run_function("east", count_restarts) < max_count, "close ended only when the signals did")
-
-
-@mark_known_bug("T17-8")
-def test_put_with_maxdepth_saves_the_files_of_a_directory_with_brackets(testbed, tmp_path):
-    def put_directory():
-        fsspec.filesystem("costage").put(f"{source}/", "/outputs/demo/brackets", recursive=True, maxdepth=2)
-
-    source = tmp_path / "run[1]"
-    (source / "plots").mkdir(parents=True)
-    (source / "plots/b").write_text("b")
-    (source / "a").write_text("a")
-    testbed.run_function("east", put_directory)
-    check_promise(read_output(testbed, "/outputs/demo/brackets/plots/b") == (b"b", True), "plots/b was omitted")
 
 
 @mark_known_bug("T17-9")

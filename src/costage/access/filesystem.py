@@ -439,6 +439,8 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             name = local._strip_protocol(path)
             if (pattern := _escape_existing_prefix(local, name)[1]) == name:
                 return path
+            if recursive and maxdepth is not None and os.path.isdir(name) and os.listdir(name):
+                return f"{pattern}/*"  # fsspec counts a glob's matches as the first level of `maxdepth`.
             return pattern + "/" * (os.fspath(path).endswith("/") and not local.exists(name))
 
         if not isinstance(rpath, list):
