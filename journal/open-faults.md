@@ -18,7 +18,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | clients 5 | A Python program with an output open on the mount calls `sys.exit(3)` in the function that has the file, or fails with SIGINT ignored, or on Linux before 6.15. The partial output is complete; [its close looks deliberate](bug-clients-5-python-closes-before-failing.md). | `test_failed_python_program_leaves_its_open_output_incomplete` |
 | T17-4 | `cat`, `awk`, `tar` or a `set -e` loop fails with its output redirected to the mount. The partial output is complete, since [they close it first](bug-t17-4-failed-cat-completes-its-redirection.md). | `test_redirection_of_a_failed_cat_stays_incomplete` |
-| T17-7 | A mount has an unsaved append, and another client saves the output. `stat` and opens with `r+` or `a+` on that mount [get the superseded version](bug-t17-7-update-joins-a-stale-append.md). | `test_open_for_update_sees_a_replacement_of_a_file_with_an_unsaved_append` |
+| T17-7 | A mount has an unsaved append, and another client saves the output. `stat` on that mount [describes the superseded version](bug-t17-7-update-joins-a-stale-append.md). | `test_stat_sees_a_replacement_of_a_file_with_an_unsaved_append` |
 | T17-3 | An unclosed, compressed or buffered pyarrow stream is released, other than at the end of an `except` clause or at exit. [Its destructor completes the output](bug-t17-3-destructor-of-an-arrow-stream.md). | `test_unclosed_arrow_stream_is_not_saved_when_its_function_returns` |
 | clients 11 | A glob on the mount matches no alias of an unfinished job, and its first command only passes the matches on, as in `cat $(ls [12]/0/x)`, or they are first opened after 30 s. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
 | T17-9 | SIGTERM, SIGHUP or SIGKILL ends a `get`. Its truncated `.costage-*.part` files [stay in the resumed copy](bug-t17-9-temporary-files-of-a-killed-get.md). | `test_resumed_get_leaves_no_temporary_file` |
