@@ -21,7 +21,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | T17-7 | A mount has an unsaved append, and another client saves the output. `stat` on that mount [describes the superseded version](bug-t17-7-update-joins-a-stale-append.md). | `test_stat_sees_a_replacement_of_a_file_with_an_unsaved_append` |
 | T17-3 | An unclosed, compressed or buffered pyarrow stream is released, other than at the end of an `except` clause or at exit. [Its destructor completes the output](bug-t17-3-destructor-of-an-arrow-stream.md). | `test_unclosed_arrow_stream_is_not_saved_when_its_function_returns` |
 | clients 11 | A glob on the mount matches no alias of an unfinished job, and its first command only passes the matches on, as in `cat $(ls [12]/0/x)`, or they are first opened after 30 s. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
-| T17-9 | SIGTERM, SIGHUP or SIGKILL ends a `get`. Its truncated `.costage-*.part` files [stay in the resumed copy](bug-t17-9-temporary-files-of-a-killed-get.md). | `test_resumed_get_leaves_no_temporary_file` |
+| T17-9 | SIGKILL ends `costage get`, which is resumed on another host, in another PID namespace or after a reboot; or a signal kills fsspec's `get`. Truncated `.costage-*.part` files [stay in the copy](bug-t17-9-temporary-files-of-a-killed-get.md). | `test_get_that_is_resumed_on_another_host_leaves_no_temporary_file` |
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
 | R10-2 | A writer creates and locks its result on the mount, another mount's `flock -n` on it is refused, and the writer fails before its first write. [The contender has completed the empty file](bug-r10-2-locked-empty-result.md). | `test_refused_contender_does_not_complete_the_result_of_a_failed_lock_holder` |

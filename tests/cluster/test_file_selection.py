@@ -1,6 +1,9 @@
 """Commands and requests act on exactly the files that they name."""
 
+import os
+import signal
 import subprocess
+import sys
 from unittest.mock import AsyncMock, MagicMock, patch
 
 import fsspec
@@ -63,6 +66,48 @@ def test_repeated_get_resumes_the_directory_that_it_created(testbed, tmp_path):
     testbed.run_function("east", copy_twice)
     paths = sorted(str(path.relative_to(tmp_path)) for path in tmp_path.rglob("*"))
     assert paths == ["copy", "copy/t1", "copy/t1/a1", "copy/t1/a2", "copy/total"]
+
+
+def build_signaled_get(signal_number):
+    """Return a command that gets `signal_number` while its temporary file exists, and then never renames that file."""
+    program = (
+        "import pathlib, signal, threading\n"
+        "from costage.cli.main import main\n"
+        "def send_signal(*_):\n"
+        "    while True:\n"  # Python defers a signal that arrives just before the main thread blocks.
+        f"        signal.pthread_kill(threading.main_thread().ident, {signal_number:d})\n"
+        "        threading.Event().wait(0.1)\n"
+        "signal.signal(signal.SIGHUP, signal.SIG_DFL)\n"
+        "pathlib.Path.replace = send_signal\n"
+        "main()"
+    )
+    return [sys.executable, "-c", program, "get"]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP])
+def test_terminated_get_leaves_no_temporary_file(testbed, tmp_path, signal_number):
+    command = [*build_signaled_get(signal_number), PATHS[0], str(tmp_path)]
+    assert testbed.run_function("east", lambda: subprocess.run(command, check=False).returncode) == -signal_number
+    assert not list(tmp_path.iterdir())
+
+
+def test_resumed_get_removes_only_the_temporary_files_of_ended_processes(testbed, tmp_path):
+    def resume_copy():
+        arguments = ["--no-clobber", PATHS[0], str(tmp_path)]
+        with subprocess.Popen([*build_signaled_get(signal.SIGSTOP), *arguments]) as process:
+            try:
+                assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
+                (temporary_name,) = set(os.listdir(tmp_path)) - {user_name}
+                subprocess.run(["costage", "get", *arguments], check=True)
+                assert set(os.listdir(tmp_path)) == {"a1", temporary_name, user_name}
+            finally:
+                process.kill()
+        subprocess.run(["costage", "get", *arguments], check=True)
+
+    user_name = ".costage-0123456789abcdef-99999999-0123456789abcdef.part"
+    (tmp_path / user_name).touch()
+    testbed.run_function("east", resume_copy)
+    assert set(os.listdir(tmp_path)) == {"a1", user_name}
 
 
 @pytest.mark.parametrize(

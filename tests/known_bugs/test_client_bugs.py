@@ -73,10 +73,12 @@ def test_close_ends_while_a_periodic_handler_writes(testbed):
 
 
 @mark_known_bug("T17-9")
-def test_resumed_get_leaves_no_temporary_file(testbed, tmp_path):
+def test_get_that_is_resumed_on_another_host_leaves_no_temporary_file(testbed, tmp_path):
     program = (
         "import pathlib, signal\n"
         "from costage.cli.main import main\n"
+        "from costage.client import copying\n"
+        "copying._read_pid_namespace = lambda: 'another host'\n"
         "pathlib.Path.replace = lambda *_: signal.raise_signal(signal.SIGKILL)\n"
         "main()"
     )

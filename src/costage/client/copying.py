@@ -6,6 +6,7 @@ import logging
 import math
 import os
 import posixpath
+import re
 import shutil
 import stat
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -37,6 +38,7 @@ if TYPE_CHECKING:
 COPY_BUFFER_SIZE = 4 * 2**20
 _RECALL_TIMEOUT = 10.0
 _WAIT_NOTICE_INTERVAL = 10.0
+_TEMPORARY_NAME = re.compile(r"(\.costage-[0-9a-f]{16})-([1-9][0-9]{0,7})-[0-9a-f]{16}\.part")
 
 
 class Copy(NamedTuple):
@@ -166,6 +168,40 @@ def _find_descriptor(path: Path) -> int | None:
     return None
 
 
+def _read_pid_namespace() -> str:
+    """Return an id that only processes which see the same process ids share."""
+    try:
+        return f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}/{os.stat('/proc/self/ns/pid').st_ino}"
+    except OSError:
+        return os.urandom(16).hex()
+
+
+def _build_temporary_prefix(local_path: Path, pid_namespace: str) -> str:
+    return f".costage-{hashlib.sha256(os.fsencode(f'{pid_namespace}/{local_path.name}')).hexdigest()[:16]}"
+
+
+def _has_process_ended(process_id: int) -> bool:
+    try:
+        os.kill(process_id, 0)
+    except OSError as error:
+        return isinstance(error, ProcessLookupError)
+    return False
+
+
+def remove_temporary_files(copies: Sequence[Copy], *, include_own: bool = False) -> None:
+    """Remove the temporary files that ended processes of this host have left for the targets of `copies`."""
+    pid_namespace = _read_pid_namespace()
+    targets = {Path(os.path.realpath(copy.local_path)) for copy in copies}
+    prefixes = {target.parent / _build_temporary_prefix(target, pid_namespace) for target in targets}
+    for directory in {target.parent for target in targets}:
+        with contextlib.suppress(OSError):  # `directory` may be missing, unreadable or read-only.
+            for match in filter(None, map(_TEMPORARY_NAME.fullmatch, os.listdir(directory))):
+                path, process_id = directory / match[0], int(match[2])
+                is_unused = include_own if process_id == os.getpid() else _has_process_ended(process_id)
+                if is_unused and directory / match[1] in prefixes and path not in targets:
+                    path.unlink(missing_ok=True)
+
+
 def download_file(
     client: Client, copy: Copy, on_progress: ProgressCallback, *, allow_incomplete: bool, timeout: float | None = None
 ) -> None:
@@ -198,7 +234,8 @@ def download_file(
         source.read_ranges([(0, min(source.size, 1))])
         local_path = local_path.resolve()
         create_directory(local_path.parent)
-        temporary_path = local_path.with_name(f".costage-{os.urandom(8).hex()}.part")
+        prefix = _build_temporary_prefix(local_path, _read_pid_namespace())
+        temporary_path = local_path.with_name(f"{prefix}-{os.getpid()}-{os.urandom(8).hex()}.part")
         try:
             with temporary_path.open("xb") as target:
                 if local_path.exists():
