@@ -49,6 +49,7 @@ def parse_dump(text, **options):
         "path,size,adler32,vid,fseq" + "\n" * 50 + "# file, file\n# by tape, path, size\n/data/a,3,024d0127,V01,7\n",
         "path,size,adler32,vid,fseq\n# path, size in bytes, checksum, tape, position\n/data/a,3,024d0127,V01,7\n",
         "vid,path,size,adler32,fseq\n# Columns: vid,path,size,adler32,fseq\n#run,,,,\nV01,/data/a,3,024d0127,7\n",
+        "path,size,adler32,vid,fseq\n# columns path,size,adler32,vid,fseq\n/data/a,3,024d0127,V01,7\n",
         "#run,path,size,adler32,vid,fseq\n1,/data/a,3,024d0127,V01,7\n" * 2,
     ],
 )
@@ -115,6 +116,8 @@ def test_formats_and_options(text, options, path, checksum):
         ("a.root,0,1\npath,size,checksum\n/b,3,1\n", "line 1: found a row above the header"),
         ("3,b,024d0127\nsize,path,adler32\n3,/a,1\n", "line 1: found a row above the header"),
         ("path,size,adler32\n/a,3,1\n# Columns: path,adler32,size\n/b,1,3\n", "line 3: .* header with other columns"),
+        ("path,size,adler32\n/a,3,1\n# columns path,adler32,size\n/b,1,3\n", "line 3: .* header with other columns"),
+        ("# columns size,path,adler32\n3,/a,1\npath,size,adler32\n/b,3,1\n", "line 2: found a row above the header"),
         ("# Columns: size,path,adler32\n3,/a,1\npath,size,adler32\n/b,3,1\n", "line 2: found a row above the header"),
         ("path,size,adler32\n/a,3,1\n# path,checksum,size\n/b,1,3\n", "line 3: .* header with other columns"),
         ("path,size,checksum,adler32\n/a,3,1,2\n", "line 2: the checksum '1' contradicts the adler32 '2'"),

@@ -31,6 +31,7 @@ _ALIASES = {
 CHECKSUM_FIELDS = ("checksum", "adler32", "md5", "sha256")
 CUT_FIELDS, CUT_CAUSE = "cut_fields", "cut_cause"
 """The keys under which a row names the fields that a truncation may have cut, and the sign of that truncation."""
+_HEADER_LABEL = re.compile(r"^(?:.*[:=]|\s*#+\s*(?:columns|fields|header|format)\s)", re.IGNORECASE | re.DOTALL)
 _RUCIO_FILE_ROW = re.compile(r'"?[\w.-]+:[^,]+,[^,]*,[^,]*,[^,]*,[^,]*')
 
 
@@ -66,8 +67,8 @@ def _parse_header(cells: list[str]) -> dict[str, int] | None:
 
 
 def _list_header_readings(cells: list[str]) -> list[dict[str, int]]:
-    """Parse `cells` as a header, with and without a label such as `# Columns:`."""
-    unlabelled_cells = [re.split("[:=]", cell)[-1] for cell in cells[:1]] + cells[1:]
+    """Parse `cells` as a header, with and without a label such as `# Columns:` or `# columns`."""
+    unlabelled_cells = [_HEADER_LABEL.sub("", cell) for cell in cells[:1]] + cells[1:]
     return list(filter(None, map(_parse_header, (cells, unlabelled_cells))))
 
 
