@@ -1,4 +1,4 @@
-# R18-5: a task resumes a replaced checkpoint after an exclusion (open)
+# R18-5: a task resumes a replaced checkpoint after an exclusion
 
 **Found by.** A model that tested [T16-2](bug-t16-2-checkpoint-after-an-exclusion.md).
 
@@ -7,6 +7,13 @@ with the rows of files 0, 1 and 3.
 
 **Cause.** Only appends and updates are checked. Nothing refuses the read of the earlier checkpoint, and its replacement has no trace of it.
 
-**Fix.** None was tried. The task's read of a file that `Job.reduced_tasks` names would have to fail, in every interface.
+**Fix.** The agent refuses a job's lookup of an output with data of a run that `Job.reduced_tasks` names. Every interface reads through that lookup,
+and a refused read fails its task whatever the exit status. A task may still replace the file without reading it.
 
-**Test.** `test_task_does_not_resume_a_checkpoint_from_before_an_exclusion`, an expected failure.
+**Rejected.** Refusing the `retry`. It needs a scan of all outputs, and would also stop tasks that only replace their files.
+
+**Test.** `test_task_does_not_resume_a_checkpoint_from_before_an_exclusion`, `test_task_replaces_its_unread_outputs_after_an_exclusion`.
+
+**Cost.** A task that resumes by file name fails too, as does another task of the job that reads the file. A refused append now fails at its open, as a read error.
+
+**Limit.** A task can still resume from a local file, from the mere existence or size of an output, or from an output of release 0.1, which names no task.

@@ -27,7 +27,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R10-2 | A writer creates and locks its result on the mount, another mount's `flock -n` on it is refused, and the writer fails before its first write. [The contender has completed the empty file](bug-r10-2-locked-empty-result.md). | `test_refused_contender_does_not_complete_the_result_of_a_failed_lock_holder` |
 | R8-7 | On the mount, a pattern such as `skims/*/a` matches an unfinished job's files outside its directory, and they are first opened after 30 s, or by no descendant of the expanding process. The result is partial. | `test_piped_glob_does_not_omit_a_failed_task` |
 | T13-4 | Tasks append to a shared output, and resume from checkpoints. A retry moves that output to `earlier-attempts`, and the job completes without its rows; [moving the checkpoints too loses other results](bug-t13-4-checkpoints-of-moved-data.md). | `test_retry_keeps_the_shared_rows_of_tasks_that_resume_from_checkpoints` |
-| R18-5 | A task replaces its checkpoint outside the job's directory whole, and loses a file to `retry --exclude`. [It resumes from that checkpoint](bug-r18-5-replaced-checkpoint-after-an-exclusion.md), so its result can have the excluded file and lack another. | `test_task_does_not_resume_a_checkpoint_from_before_an_exclusion` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
 | local 1 | A task appends to a local file, and runs again after `retry`, with `--output` or `--on-revoke requeue`, at another site, or untraced. Its rows are doubled, since [a log looks the same](bug-lost-task-repeats-local-appends.md). The error before a retry [names only one file](bug-r13-3-incomplete-append-error.md) (R13-3). A long broker outage [also requeues a job](bug-r17-2-requeue-after-lease-expiry.md) (R17-2). | `test_retry_does_not_repeat_an_append_to_a_local_file` |
 | local 2 | A task runs `touch -m` on a copied match of `--output`. It saves that file; [the fix was undone](bug-touched-trial-result.md). | `test_task_does_not_save_a_touched_trial_result` |

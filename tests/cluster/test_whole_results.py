@@ -629,6 +629,50 @@ def test_rerun_task_appends_to_its_own_file_only_if_it_uses_a_checkpoint(testbed
     testbed.run_function("east", run_job)
 
 
+@pytest.mark.parametrize(
+    "resume_command",
+    [
+        "costage cat $path > rows",
+        "cat $COSTAGE_MOUNT$path > rows",
+        f"{SEND_HTTP} GET $path ''",
+        f"{APPEND_ROW} $path || exit 0",
+        "sh -c 'printf 1 >> $0' $COSTAGE_MOUNT$path || exit 0",
+    ],
+    ids=["library", "mount", "gateway", "ignored append", "ignored append on the mount"],
+)
+def test_task_does_not_resume_a_checkpoint_from_before_an_exclusion(testbed, tmp_path, resume_command):
+    def run_job():
+        script = ": {files}; path=/outputs/demo/excluded-$COSTAGE_JOB_ID; cp $COSTAGE_FILE_LIST rows"
+        script += f"; if costage stat $path; then {resume_command}; fi; costage put --overwrite rows $path"
+        job = submit_command(f"{script}; test -e $shared/repaired", tmp_path, workers=1)
+        assert job.wait(TIMEOUT).reason_code == "worker_failed"
+        (tmp_path / "repaired").touch()
+        path = f"/outputs/demo/excluded-{job.id}"
+        status = job.retry(exclude=PATHS[0]).wait(TIMEOUT)
+        assert status.state == "failed" and "before the exclusion" in status.reason, status.reason
+        costage.Client().remove_output(path)
+        assert job.retry().wait(TIMEOUT).state == "completed"
+        (row,) = costage.open(path).read().decode().split()
+        assert row.endswith(PATHS[1])
+
+    testbed.run_function("east", run_job)
+
+
+def test_task_replaces_its_unread_outputs_after_an_exclusion(testbed, tmp_path):
+    def run_job():
+        script = ": {files}; directory=/outputs/demo/replaced-$COSTAGE_JOB_ID; mkdir -p $COSTAGE_MOUNT$directory"
+        script += "; cd $COSTAGE_MOUNT$directory; wc -l < $COSTAGE_FILE_LIST > mount"
+        script += "; costage put --overwrite - $directory/library < mount; cmp mount library"
+        job = submit_command(f"{script}; test -e $shared/repaired", tmp_path, workers=1)
+        assert job.wait(TIMEOUT).reason_code == "worker_failed"
+        (tmp_path / "repaired").touch()
+        status = job.retry(exclude=PATHS[0]).wait(TIMEOUT)
+        assert status.state == "completed", status.reason
+        assert costage.open(f"/outputs/demo/replaced-{job.id}/library").read() == b"1\n"
+
+    testbed.run_function("east", run_job)
+
+
 def test_precondition_without_an_etag_permits_no_overwrite_of_another_tasks_output(testbed, tmp_path):
     def run_job():
         send_put = SEND_HTTP.replace("dict(Destination=text)", 'dict([("If-Match", "*")] * int(text))')

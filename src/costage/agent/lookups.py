@@ -50,7 +50,7 @@ from costage.protocol.user_api import (
     describe_lost_output,
 )
 from costage.store.follower import StateFollower
-from costage.store.job_outputs import find_checkpoint_task
+from costage.store.job_outputs import find_checkpoint_task, require_unchanged_inputs
 
 PEER_TIMEOUT = 1.5
 """For etcd and the broker; below the time after which a client turns to another agent."""
@@ -303,6 +303,8 @@ class LookupService:
             usable = list(filter(self._servers.is_replica_reachable, sources))
         locations = tuple(ReplicaLocation(replica.site, replica.generation, replica.layout_id) for replica in sources)
         output = self._namespace.get_output(file.path) if is_output_path(file.path) else None
+        if output and not is_reserved and (job := self._state.jobs.get(identity.job_id or 0)) and job.reduced_tasks:
+            require_unchanged_inputs(job, output)
         grant = self._authority.issue_grant(identity.user, file.content_id)
         located = LocatedFile(
             file.path,

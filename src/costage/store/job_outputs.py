@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterator
 from fnmatch import fnmatchcase
 from typing import NamedTuple
 
+from costage.model.errors import ConflictError
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.model.paths import (
     EARLIER_ATTEMPTS_NAME,
@@ -44,6 +45,19 @@ def find_checkpoint_task(state: ClusterState, output: Output) -> tuple[int, int]
     runs: list[Output | TaskRuns] = [output, *(run for run in output.task_runs if run.job_id == status.job_id)]
     is_earlier = any(run.attempt < status.attempt or run.saved_at < state.recovered_at for run in runs)
     return (status.job_id, output.task_index) if is_earlier else None
+
+
+def require_unchanged_inputs(job: Job, output: Output) -> None:
+    """Raise if `output` has data of a task of `job` from before it lost a file. A checkpoint may count files."""
+    runs = [(run.attempt, run.tasks) for run in output.task_runs if run.job_id == job.job_id]
+    if not output.task_runs and output.job_id == job.job_id and output.task_index is not None:
+        runs = [(output.attempt, encode_task_set([output.task_index]))]
+    for (run_attempt, run_tasks), (attempt, tasks) in itertools.product(runs, job.reduced_tasks.items()):
+        if output.size and run_attempt <= attempt and (index := _find_common_task(run_tasks, tasks)) is not None:
+            raise ConflictError(
+                f"{output.path} has data of an earlier run of task {index}, from before the exclusion of some of its "
+                "files: remove or rename the file, and retry the job"
+            )
 
 
 def _find_common_task(first: bytes, second: bytes) -> int | None:
