@@ -6,6 +6,10 @@
 
 **Cause.** That release recorded no `task_runs`, so the record equals that of a file which the user has saved there on purpose.
 
-**Fix.** None was tried. Moving every user's file out of a task's directory would remove those too.
+**Fix.** None is exact: that release stored the same record for an append and for a replacement, and its uploads did not say which they were.
+
+**Rejected.** `select_updated_outputs` took the task from the directory if a file had no `task_runs`. The test passed, but that rule also moves a result
+that the user has saved by hand for an excluded task, and the job would complete without it. `renamed_at` does not narrow it to the earlier release:
+that set it for every replacement, and this one sets it for every save.
 
 **Test.** `test_retry_moves_a_file_aside_that_a_user_has_updated_under_an_earlier_release`, an expected failure.
