@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import functools
+import http.client
 import socket
 import sys
 
@@ -181,3 +182,19 @@ async def test_upload_outlasts_the_channel_heartbeat(start_server, async_client,
     with contextlib.closing(await asyncio.start_server(serve_connection, "127.0.0.1")) as proxy:
         text, proxy_address = "x" * 100_000, f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
         assert await async_client.call(proxy_address, Echo(text), timeout=60) == ("alice", text)
+
+
+async def test_interrupt_during_the_close_of_a_response_is_raised(start_server, tmp_path, token, monkeypatch):
+    def interrupt_close(response):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    def call_twice():
+        # The second request releases the first response.
+        with contextlib.closing(RpcClient(tmp_path)) as client, pytest.raises(KeyboardInterrupt):
+            for _ in range(2):
+                client.call(address, Echo("text"), token=token)
+
+    _, address = await start_server(handle_as_leader)
+    monkeypatch.setattr(http.client.HTTPResponse, "flush", interrupt_close)
+    await asyncio.to_thread(call_twice)

@@ -61,9 +61,10 @@ class RpcClient:
                     connection.timeout = timeout + request.get_poll_timeout()
                     connection.sock.settimeout(connection.timeout)
                     connection.request("POST", rpc_base.PATH_PREFIX + name, body, rpc_base.build_headers(token))
-                    response = connection.getresponse()
-                    rpc_base.check_message_size(response.length, rpc_base.MAX_MESSAGE_SIZE)
-                    reply_body = response.read()
+                    # The finalizer of an unclosed response runs Python code, and silently drops a KeyboardInterrupt.
+                    with connection.getresponse() as response:
+                        rpc_base.check_message_size(response.length, rpc_base.MAX_MESSAGE_SIZE)
+                        reply_body = response.read()
                 except TimeoutError:
                     raise TransportError(f"{name} to {address}: no reply in {connection.timeout:.3g} s") from None
                 except (OSError, http.client.HTTPException) as error:
