@@ -1,4 +1,4 @@
-# R18-5: a task resumes a replaced checkpoint after an exclusion
+# R18-5: a task resumes a replaced checkpoint after an exclusion (partly open)
 
 **Found by.** A model that tested [T16-2](bug-t16-2-checkpoint-after-an-exclusion.md).
 
@@ -16,4 +16,5 @@ and a refused read fails its task whatever the exit status. A task may still rep
 
 **Cost.** A task that resumes by file name fails too, as does another task of the job that reads the file. A refused append now fails at its open, as a read error.
 
-**Limit.** A task can still resume from a local file, from the mere existence or size of an output, or from an output of release 0.1, which names no task.
+**Open.** A task can still resume from a local file, from the mere existence or size of an output, or from an output of release 0.1, which names no task.
+No fix was tried for these. The expected failure `test_task_does_not_resume_a_local_checkpoint_from_before_an_exclusion` shows the first; the others are known from the code.

@@ -22,5 +22,4 @@ writer has updated after the completion does not move aside, so a task that runs
 **R18-4.** A model that tested the first fix found that it took a replaced version for a removed one, so the rerun overwrote a user's correction. A path that has
 another version with data now reopens no task: `test_restore_does_not_reopen_the_task_whose_output_was_replaced_after_its_job_completed`.
 
-**R18-7.** It also refused the copy that the job itself had asked for. Recorded shared files are now left to their own check:
-`test_retry_of_a_completed_job_after_a_restore_extends_the_copy_that_it_has_asked_for`.
+**R18-7.** It also refuses the copy that the job itself has asked for. That is [open](bug-r18-7-r20-3-requested-copy-after-a-restore.md).

@@ -27,6 +27,8 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R10-2 | A writer creates and locks its result on the mount, another mount's `flock -n` on it is refused, and the writer fails before its first write. [The contender has completed the empty file](bug-r10-2-locked-empty-result.md). | `test_refused_contender_does_not_complete_the_result_of_a_failed_lock_holder` |
 | R8-7 | On the mount, a pattern such as `skims/*/a` matches an unfinished job's files outside its directory, and they are first opened after 30 s, or by no descendant of the expanding process. The result is partial. | `test_piped_glob_does_not_omit_a_failed_task` |
 | T13-4 | Tasks append to a shared output, and resume from checkpoints. A retry moves that output to `earlier-attempts`, and the job completes without its rows; [moving the checkpoints too loses other results](bug-t13-4-checkpoints-of-moved-data.md). | `test_retry_keeps_the_shared_rows_of_tasks_that_resume_from_checkpoints` |
+| R18-5 | A task loses a file to `retry --exclude`, and resumes from a local file or, by the code, from an output's existence or size, or from an output of release 0.1. [Only reads of outputs that name the task are refused](bug-r18-5-replaced-checkpoint-after-an-exclusion.md), so its result can have the excluded file and lack another. | `test_task_does_not_resume_a_local_checkpoint_from_before_an_exclusion` |
+| R20-2 | A task saves a checkpoint after `retry --exclude`, and an older backup is restored. The retried task has the excluded file again, but [extends that checkpoint](bug-r20-2-restore-undoes-an-exclusion.md), so it can skip one file and count another twice. | `test_task_does_not_extend_a_checkpoint_after_a_restore_has_undone_its_exclusion` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
 | local 1 | A task appends to a local file, and runs again after `retry`, with `--output` or `--on-revoke requeue`, at another site, or untraced. Its rows are doubled, since [a log looks the same](bug-lost-task-repeats-local-appends.md). The error before a retry [names only one file](bug-r13-3-incomplete-append-error.md) (R13-3). A long broker outage [also requeues a job](bug-r17-2-requeue-after-lease-expiry.md) (R17-2). | `test_retry_does_not_repeat_an_append_to_a_local_file` |
 | local 2 | A task runs `touch -m` on a copied match of `--output`. It saves that file; [the fix was undone](bug-touched-trial-result.md). | `test_task_does_not_save_a_touched_trial_result` |
@@ -71,6 +73,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | clients 10 | `rm -r JOB/*` of an unfinished job on the mount gets only aliases, and is refused; `rm -r JOB` works. | `test_wildcard_removes_the_files_of_a_failed_job` |
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
+| R18-7 | A job appends to an older log, and completes after the backup. After the restore, its retry asks for a rename or a repaired copy, and then fails on that copy. The fix of T18-4 caused it; [its own fix was undone](bug-r18-7-r20-3-requested-copy-after-a-restore.md). | `test_retry_of_a_completed_job_after_a_restore_extends_the_copy_that_it_has_asked_for` |
 | R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. | `test_job_on_outputs_after_the_backup_can_be_repeated_under_its_name` |
 | T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](bug-t12-6-saves-take-reserved-space.md), and it fails. | `test_other_users_take_no_reserved_output_space` |
 | late start | A job is cancelled, also by a ban, while its site's agent is down. Its workers hear only from that agent, so their commands go on, and assigned tasks and `{file}` runs start until the lease expires, within `server_lost_timeout`. They can write local files, but no output. | `test_no_command_starts_after_a_cancellation_while_the_agent_is_down` |
@@ -96,6 +99,8 @@ Models found these by reading, or saw them once. None has been tried.
   processes and in either order of its tasks. An earlier version needed task 0 to start first, which may have been the cause.
 - After the loss of all control state, the retry of a job that completed after the backup can repeat an append. After any restore of such a job, a file in its
   directory that a user has since updated does not move aside, and a rerun may overwrite it. See [T18-4](bug-t18-1-t18-4-restore-of-a-completed-job.md).
+- After a restore, the removal of a result that a user has corrected may reopen no task.
+- `costage logs` may wait on the stopped agent of a closed site.
 
 ## Checks
 

@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from tests.known_bugs.support import (
+    DATASET,
     archive_dataset,
     build_append_command,
     check_promise,
@@ -43,6 +44,17 @@ def test_retry_keeps_the_shared_rows_of_tasks_that_resume_from_checkpoints(testb
     assert (status.state, sorted(read_output(testbed, path)[0])) == ("failed", list(b"01"))
     (tmp_path / "repaired").touch()
     check_retried_appends(testbed, status.id, path)
+
+
+@mark_known_bug("R18-5")
+def test_task_does_not_resume_a_local_checkpoint_from_before_an_exclusion(testbed, tmp_path):
+    path = "/outputs/demo/excluded/rows"
+    script = f"test -e rows || cp $COSTAGE_FILE_LIST rows; test -e repaired; costage put rows {path}"
+    job_id = run_script(testbed, script, tmp_path).id
+    (tmp_path / "repaired").touch()
+    run_costage(testbed, "retry", job_id, "--exclude", DATASET[0])
+    status, (content, _) = wait_for_job(testbed, job_id), read_output(testbed, path)
+    check_promise(status.state != "completed" or DATASET[0] not in content.decode(), f"completed with {content!r}")
 
 
 @mark_known_bug("R8-7")

@@ -745,21 +745,33 @@ def test_retry_is_refused_while_a_job_runs_on_an_updated_file_of_its_task(model)
         model.call(RetryJob("1"), USER)
 
 
-def test_retry_of_a_completed_job_after_a_restore_extends_the_copy_that_it_has_asked_for(model):
+def restore_job(model, *saved_records):
+    present = Mock(jobs=dict(model.state.jobs), job_statuses=dict(model.state.job_statuses))
+    for record in saved_records:
+        model.core.context.apply(record)
+    keep_present_reruns(model.state, present)
+
+
+def test_restored_request_for_a_copy_does_not_let_a_retry_repeat_an_append(model):
     attempt = Attempt(model)
-    saved_status = replace(model.state.job_statuses[1], state=JobState.FAILED, ended_at=model.now)
     call_as_user(attempt).save_file("rows")
     append_to_output(attempt, "rows", 0)
     model.sites["east"].runs.clear()
-    attempt.report_state(JobState.COMPLETED)
-    present = Mock(jobs=dict(model.state.jobs), job_statuses=dict(model.state.job_statuses))
-    model.core.context.apply(saved_status)
-    keep_present_reruns(model.state, present)
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(0, 1))
     model.call(RetryJob("1"), USER)
     assert "replace it with a copy" in model.wait_for_state(1, "failed").reason
+    saved_status = model.state.job_statuses[1]
     call_as_user(attempt).save_file("rows", overwrite=True)
     model.call(RetryJob("1"), USER)
-    assert append_to_output(Attempt(model), "rows", 0).size == 200
+    append_to_output(attempt := Attempt(model), "rows", 0)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.COMPLETED)
+    append_to_output(call_as_user(attempt), "rows")
+    restore_job(model, saved_status)
+    model.call(RetryJob("1"), USER)
+    attempt = Attempt(model)
+    with pytest.raises(ConflictError, match="from before the restore"):
+        append_to_output(attempt, "rows", 0)
 
 
 @pytest.mark.parametrize("archive_path", ["/data/a", "/data//a/0001", "/data/a/*1"])

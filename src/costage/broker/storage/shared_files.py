@@ -158,9 +158,7 @@ def require_counted_base(context: BrokerContext, identity: Identity, spec: Uploa
             f"{base.path} may be a copy of a file that the tasks shared in an earlier attempt, whose data would "
             "count twice: rename the file, and retry the job"
         )
-    # `attribute_replaced_files` covers the recorded paths.
-    is_untracked = status.was_completed and base.path not in (status.appended_paths or ())
-    if is_untracked and not _collect_tasks(base_runs, job_id) and base.named_at >= job.submitted_at:
+    if status.was_completed and not _collect_tasks(base_runs, job_id) and base.named_at >= job.submitted_at:
         raise TaskOverwriteError(
             f"{base.path} may have data of the job from before the restore, which would count twice: "
             "rename the file, and retry the job"
