@@ -10,4 +10,5 @@
 
 **Test.** `test_bad_input_names_its_line_and_cause`.
 
-**Limit.** Any other word leaves the line a comment. Otherwise `# sorted by size, path, checksum` would refuse a valid dump.
+**Open.** Any other word, as in `# cols`, leaves the line a comment. Otherwise `# sorted by size, path, checksum` would refuse a valid dump.
+The expected failure is `test_second_header_with_an_unknown_label_swaps_no_columns`.

@@ -18,7 +18,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | clients 5 | A Python program with an output open on the mount calls `sys.exit(3)` in the function that has the file, or fails with SIGINT ignored, or on Linux before 6.15. The partial output is complete; [its close looks deliberate](bug-clients-5-python-closes-before-failing.md). | `test_failed_python_program_leaves_its_open_output_incomplete` |
 | T17-4 | `cat`, `awk`, `tar` or a `set -e` loop fails with its output redirected to the mount. The partial output is complete, since [they close it first](bug-t17-4-failed-cat-completes-its-redirection.md). | `test_redirection_of_a_failed_cat_stays_incomplete` |
-| T17-7 | A mount has an unsaved append, and another client saves the output. `stat` on that mount [describes the superseded version](bug-t17-7-update-joins-a-stale-append.md). | `test_stat_sees_a_replacement_of_a_file_with_an_unsaved_append` |
+| T17-7 | A mount has an unsaved append, and another client saves the output. `stat` and opens with `r+` or `a+` on that mount [get the superseded version](bug-t17-7-update-joins-a-stale-append.md). | `test_open_for_update_sees_a_replacement_of_a_file_with_an_unsaved_append` |
 | T17-3 | An unclosed, compressed or buffered pyarrow stream is released, other than at the end of an `except` clause or at exit. [Its destructor completes the output](bug-t17-3-destructor-of-an-arrow-stream.md). | `test_unclosed_arrow_stream_is_not_saved_when_its_function_returns` |
 | clients 11 | A glob on the mount matches no alias of an unfinished job, and its first command only passes the matches on, as in `cat $(ls [12]/0/x)`, or they are first opened after 30 s. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
 | T17-9 | SIGKILL ends `costage get`, which is resumed on another host, in another PID namespace or after a reboot; or a signal kills fsspec's `get`. Truncated `.costage-*.part` files [stay in the copy](bug-t17-9-temporary-files-of-a-killed-get.md). | `test_get_that_is_resumed_on_another_host_leaves_no_temporary_file` |
@@ -37,6 +37,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | T15-1 | A task appended to an output under release 0.1, and another job or a user has appended since. A retry [adds the task's rows again](bug-t15-1-retry-of-unknown-tasks.md). | `test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer` |
 | R18-8 | A user updated a failed task's file in the job's directory under an earlier release. A retry [does not move it aside](bug-r18-8-file-updated-under-an-earlier-release.md), so its rows count. | `test_retry_moves_a_file_aside_that_a_user_has_updated_under_an_earlier_release` |
 | R8-6 | A task renames a copied trial result to match `--output`, and touches it or appends to it, and 64 other data files are newer. Every task saves the trial's data. | `test_old_trial_result_is_not_extended_under_another_name` |
+| header label | A dump's second header is a comment with an unknown label, and has another column order. [The columns are swapped](bug-import-header-label-without-a-colon.md). | `test_second_header_with_an_unknown_label_swaps_no_columns` |
 | K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
 
 ## Failures and hangs
@@ -73,6 +74,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | clients 10 | `rm -r JOB/*` of an unfinished job on the mount gets only aliases, and is refused; `rm -r JOB` works. | `test_wildcard_removes_the_files_of_a_failed_job` |
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
+| R21-2 | After `retry --exclude`, a task opens its earlier output without truncation, only to replace it. [It fails](bug-r21-2-replacement-after-an-exclusion.md). The fix of R18-5 caused it. | `test_task_may_touch_and_replace_its_output_after_an_exclusion` |
 | R18-7 | A job appends to an older log, and completes after the backup. After the restore, its retry asks for a rename or a repaired copy, and then fails on that copy. The fix of T18-4 caused it; [its own fix was undone](bug-r18-7-r20-3-requested-copy-after-a-restore.md). | `test_retry_of_a_completed_job_after_a_restore_extends_the_copy_that_it_has_asked_for` |
 | R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. | `test_job_on_outputs_after_the_backup_can_be_repeated_under_its_name` |
 | T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](bug-t12-6-saves-take-reserved-space.md), and it fails. | `test_other_users_take_no_reserved_output_space` |

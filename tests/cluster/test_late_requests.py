@@ -423,25 +423,3 @@ def test_workers_that_append_to_one_output_complete_their_job(testbed):
         return status.state, status.reason, read_file(path)
 
     assert testbed.run_function("east", run_job, "/outputs/demo/shared") == ("completed", "", b"x" * 24)
-
-
-@require_programs("fusermount3")
-def test_open_for_update_sees_a_later_save_of_a_file_with_an_unsaved_append(testbed, tmp_path):
-    def open_during_append(path, mode):
-        save_file(path, b"old", "wb")
-        with open(f"{tmp_path}/mount{path}", "ab", buffering=0) as appender:
-            appender.write(b" first")
-            with open(appender.name, mode) as file:
-                file.seek(0)
-                assert file.read() == b"old first"
-            appender.write(b" second")
-            save_file(path, b"replacement", "wb")
-            with open(appender.name, mode) as file:
-                file.seek(0)
-                assert file.read() == b"replacement"
-                file.write(b" third")
-        assert read_file(path) == b"replacement third second"
-
-    with run_mount(testbed, "east", tmp_path / "mount"):
-        for mode in ("r+b", "a+b"):
-            testbed.run_function("east", open_during_append, f"/outputs/demo/reopened-{mode[0]}", mode)

@@ -57,6 +57,17 @@ def test_task_does_not_resume_a_local_checkpoint_from_before_an_exclusion(testbe
     check_promise(status.state != "completed" or DATASET[0] not in content.decode(), f"completed with {content!r}")
 
 
+@mark_known_bug("R21-2")
+def test_task_may_touch_and_replace_its_output_after_an_exclusion(testbed, tmp_path):
+    script = ": {files}; path=$COSTAGE_MOUNT/outputs/demo/touched; touch $path; echo 1 > $path; test -e repaired"
+    job_id = run_script(testbed, script, tmp_path).id
+    (tmp_path / "repaired").touch()
+    run_costage(testbed, "retry", job_id, "--exclude", DATASET[0])
+    status = wait_for_job(testbed, job_id)
+    assert status.state == "completed" or "before the exclusion" in status.reason
+    check_promise(status.state == "completed", status.reason)
+
+
 @mark_known_bug("R8-7")
 def test_piped_glob_does_not_omit_a_failed_task(testbed, tmp_path):
     script = "test {index} = 0; echo | costage put - /outputs/demo/skims/{index}/a"

@@ -57,18 +57,19 @@ def test_redirection_of_a_failed_cat_stays_incomplete(testbed, mounts, tmp_path)
 
 
 @mark_known_bug("T17-7")
-def test_stat_sees_a_replacement_of_a_file_with_an_unsaved_append(testbed, mounts, tmp_path):
-    def stat_replaced_file():
+def test_open_for_update_sees_a_replacement_of_a_file_with_an_unsaved_append(testbed, mounts, tmp_path):
+    def read_replaced_file():
         with open(f"{mounts[0]}{path}", "ab", buffering=0) as appender:
             appender.write(b" row")
             with costage.open(path, "wb") as file:
-                file.write(b"replacement")
-            return os.stat(appender.name).st_size
+                file.write(b"new")
+            with open(appender.name, "r+b") as file:
+                return file.read()
 
     path = f"/outputs/demo/{tmp_path.name}"
     save_output(testbed, path, b"old")
-    size = testbed.run_function("east", stat_replaced_file)
-    check_promise(size >= len(b"replacement"), f"got the superseded size {size}")
+    content = testbed.run_function("east", read_replaced_file)
+    check_promise(content.startswith(b"new"), f"read the superseded content {content!r}")
 
 
 @mark_known_bug("R19-1")

@@ -290,9 +290,6 @@ class OpenFiles:
                     # Editors and SQLite check that the file which they update in place is the one that they examined.
                     self._nodes.supersede_node(node, keep_inode_number=not flags & (os.O_TRUNC | os.O_APPEND))
                     raise OSError(errno.ESTALE, f"the inode of {path} belongs to its readers")
-                if not is_final and flags & (os.O_ACCMODE | os.O_TRUNC) == os.O_RDWR and self._is_stale_append(node):
-                    self._nodes.supersede_node(node, keep_inode_number=False)
-                    raise OSError(errno.ESTALE, f"another writer has saved {path}")
                 seen_id = self.find_seen_version(request.thread_id, path, requires_read=bool(flags & os.O_APPEND))
                 spool = node.spool or self._create_spool(request.thread_id, node, flags, is_final=is_final)
                 if seen_id is not None:
@@ -304,16 +301,6 @@ class OpenFiles:
                 node.spool = handle.spool = spool
                 if not spool.is_unlinked:
                     self._nodes.restore_node(node)
-
-    def _is_stale_append(self, node: Node) -> bool:
-        """Return whether `node` has an unsaved append to a version that another writer has superseded."""
-        spool = node.spool
-        if not (spool and spool.was_written and node.is_being_written) or node.is_unlinked:
-            return False
-        if (base_id := spool.get_append_base()) is None:
-            return False
-        content_id = self._tree.fetch_content_id(node.path)
-        return content_id != base_id and not spool.has_saved_version(content_id)
 
     def _disturbs_readers(self, node: Node, flags: int) -> bool:
         """Return whether an open for writing with `flags` must leave `node` to its readers."""

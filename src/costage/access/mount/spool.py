@@ -96,10 +96,6 @@ class OutputSpool:
         return self._uploader.has_diverged
 
     @property
-    def was_written(self) -> bool:
-        return self._was_written
-
-    @property
     def is_update(self) -> bool:
         """Whether another writer's save would make that of this content fail."""
         return self.get_base_id() is not None and not self._uploader.is_append_only
