@@ -4,10 +4,17 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from benchmarks.goodput.worker import WorkerResult
 from benchmarks.goodput.workload import Workload
 from costage.testbed.hard_disk import DiskCounters
+
+
+class StatusChange(msgspec.Struct, frozen=True):
+    time: float
+    reason_code: str
+    has_files_on_tape: bool
 
 
 class JobResult(msgspec.Struct):
@@ -29,6 +36,13 @@ class JobResult(msgspec.Struct):
     """With `launch_time`, as the broker reports them. They explain a run, and enter no figure."""
     has_remote_start: bool = False
     """A worker's first file is remote. Only the cluster model records this."""
+    statuses: list[StatusChange] = []
+    """What the job waited for, as the broker reports it."""
+
+    def record_status(self, time: float, reason_code: str, recall_size: int) -> None:
+        change = StatusChange(time, reason_code, recall_size > 0)
+        if not self.statuses or replace(self.statuses[-1], time=time) != change:
+            self.statuses.append(change)
 
 
 class Sample(msgspec.Struct, frozen=True):

@@ -10,6 +10,7 @@ import msgspec
 from benchmarks.goodput import usage
 from benchmarks.goodput.bound import Bound, compute_bound, compute_tight_bound
 from benchmarks.goodput.record import JobResult, RunRecord
+from benchmarks.goodput.summary import build_summary
 from benchmarks.goodput.worker import WorkerResult
 from benchmarks.goodput.workload import Job
 from costage.model.units import format_size
@@ -45,6 +46,7 @@ class Report(msgspec.Struct, frozen=True):
     idle_fraction: float
     """The part of the makespan with drives and slots both idle."""
     usage_rows: usage.Rows
+    summary: str
     figure: str
 
     @property
@@ -127,9 +129,15 @@ def build_report(record: RunRecord) -> Report:
     total_times["idle"] = drive_time - sum(total_times.values())
     total_times["after the last read"] = topology.tape.drives * makespan - drive_time
     starts = [(job, min(worker.start_time for worker in job.workers)) for job in record.jobs if job.workers]
+    bound = compute_bound(workload)
+    missed_waits = {
+        index: get_wait_fraction(job, result)
+        for index, (job, result) in enumerate(zip(workload.jobs, record.jobs, strict=True))
+        if not is_on_rate(job, result)
+    }
     return Report(
         system=record.system,
-        bound=compute_bound(workload),
+        bound=bound,
         tight_bound=compute_tight_bound(workload),
         makespan=makespan,
         goodput=sum(map(workload.get_requested_size, on_rate_jobs)) / makespan,
@@ -160,6 +168,7 @@ def build_report(record: RunRecord) -> Report:
         usage_rows=usage.describe_hardware(record, makespan)
         | usage.describe_slots(record, makespan)
         | usage.describe_jobs(record),
+        summary=build_summary(record, makespan, bound.makespan, tape, missed_waits),
         figure=workload.parameters.figure,
     )
 
@@ -203,4 +212,4 @@ def format_report(report: Report) -> str:
         "turnaround": f"turnaround over the larger of tape time and run time: {report.makespan / bound.makespan:.2f}",
         "idle": f"time with drives and slots both idle: {report.idle_fraction:.1%}",
     }
-    return "\n".join([*lines, figures[report.figure]])
+    return "\n".join([*lines[:-1], report.summary, lines[-1], figures[report.figure]])

@@ -96,6 +96,7 @@ def _watch_job(run: Run, job: Job, handle: JobHandle, result: JobResult) -> None
     with suppress(costage.CostageTimeoutError):
         for status in handle.watch_status(run.deadline - time.time(), interval=2.0):
             result.first_estimated_start = result.first_estimated_start or status.estimated_start
+            result.record_status(time.time(), status.reason_code, status.recall_size)
             if status.state != "queued" and result.admit_time is None:
                 result.admit_time, result.admitted_estimated_start = time.time(), status.estimated_start
             if status.state == "running":

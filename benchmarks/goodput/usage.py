@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from benchmarks.goodput.record import JobResult, RunRecord, Sample
-from benchmarks.goodput.workload import DISK_RATE
+from benchmarks.goodput.workload import DISK_RATE, Job
 from costage.model.units import format_size
 
 Rows = dict[str, str]
@@ -73,19 +73,32 @@ def _describe_traffic(samples: list[Sample], field: str, count: int) -> str:
     )
 
 
-def _describe_processors(record: RunRecord, samples: list[Sample]) -> Rows:
-    times = {role: time - samples[0].cpu_times.get(role, 0) for role, time in samples[-1].cpu_times.items()}
+def list_run_samples(record: RunRecord, makespan: float) -> list[Sample]:
+    return [sample for sample in record.samples if sample.time <= record.start_time + makespan]
+
+
+def _sum_cpu_times(samples: list[Sample]) -> dict[str, float]:
+    return {role: time - samples[0].cpu_times.get(role, 0) for role, time in samples[-1].cpu_times.items()}
+
+
+def describe_cpu_cost(record: RunRecord, samples: list[Sample]) -> str:
     size = sum(worker.verified_size for job in record.jobs for worker in job.workers)
-    roles = sorted(times, key=times.__getitem__, reverse=True)
     peak_fraction = max(sample.cpu_fraction for sample in samples[1:])
+    cost = sum(_sum_cpu_times(samples).values()) / max(size, 1) * 1e9
+    return f"{cost:.1f} s a GB read; a machine's peak {peak_fraction:.0%}"
+
+
+def _describe_processors(record: RunRecord, samples: list[Sample]) -> Rows:
+    times = _sum_cpu_times(samples)
+    roles = sorted(times, key=times.__getitem__, reverse=True)
     return {
         "CPU seconds": ", ".join(f"{role} {times[role]:.0f}" for role in roles),
-        "CPU": f"{sum(times.values()) / max(size, 1) * 1e9:.1f} s a GB read; a machine's peak {peak_fraction:.0%}",
+        "CPU": describe_cpu_cost(record, samples),
     }
 
 
 def describe_hardware(record: RunRecord, makespan: float) -> Rows:
-    samples = [sample for sample in record.samples if sample.time <= record.start_time + makespan]
+    samples = list_run_samples(record, makespan)
     if len(samples) < 2 or not samples[-1].cpu_times:
         return {}
     traffic_rows = {
@@ -117,12 +130,16 @@ def _list_phase_times(job: JobResult) -> list[float]:
     return [end - start for start, end in itertools.pairwise((*times, job.end_time))]
 
 
+def describe_job_kind(job: Job) -> str:
+    return f"{job.pattern} {'mount' if job.uses_mount else 'API'}"
+
+
 def describe_jobs(record: RunRecord) -> Rows:
     workload, rows = record.workload, {}
     kind_workers = defaultdict(list)
     for job, result in zip(workload.jobs, record.jobs, strict=True):
         if result.workers:
-            kind_workers[f"{job.pattern} {'mount' if job.uses_mount else 'API'}"] += result.workers
+            kind_workers[describe_job_kind(job)] += result.workers
     rows["median worker's wait"] = ", ".join(
         f"{kind} {statistics.median(worker.wait_fraction for worker in workers):.1%}"
         for kind, workers in sorted(kind_workers.items())

@@ -25,6 +25,7 @@ FILL_FRACTION = 0.25
 """The part of a site's interfaces that fills may use."""
 TIMEOUT_FACTOR = 8
 """A job that is unfinished after this many nominal durations is given up."""
+_STATUS_INTERVAL = 1.0
 _MAX_MODEL_DURATION = 6048.0
 """A longer workload runs on a faster clock, on which each latency of the control plane counts as many times more."""
 
@@ -82,7 +83,7 @@ class Simulation:
             )
         for age, (name, index) in enumerate(workload.cached_datasets, start=1):
             model.fill_cache(name, workload.datasets[index], age)
-        self._start_time = model.now
+        self._start_time = self._next_status_time = model.now
         self._results: list[JobResult] = []
         self._unfinished: dict[int, tuple[Job, JobResult]] = {}
         self.cold_names: set[str] = set()
@@ -155,6 +156,9 @@ class Simulation:
     def _update_result(self, job: Job, result: JobResult) -> None:
         model, status = self.model, self.model.state.job_statuses[result.job_id]
         result.end_time = self._convert_time(model.now)
+        if model.has_leader and model.now >= self._next_status_time:
+            view = model.call(GetJob(str(result.job_id)))
+            result.record_status(result.end_time, view.reason_code, view.recall_size)
         if status.state == result.state:
             return
         result.state, result.reason = status.state, status.reason
@@ -198,6 +202,7 @@ class Simulation:
             model.step()
             for job, result in list(self._unfinished.values()):
                 self._update_result(job, result)
+            self._next_status_time += _STATUS_INTERVAL * (model.now >= self._next_status_time)
         tape_events = [
             event
             | {"time": self._convert_time(event["time"])}

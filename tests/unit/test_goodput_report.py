@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.goodput.attribution import attribute_drive_time, attribute_slot_time
 from benchmarks.goodput.bound import compute_bound
 from benchmarks.goodput.record import JobResult, RunRecord, load_record, save_record
 from benchmarks.goodput.report import build_report, format_report
@@ -112,3 +113,51 @@ def test_worker_counts_wrong_and_short_reads_and_only_the_wait_that_processing_d
     assert result == WorkerResult(
         0.0, 4 + wait_time, wait_time, 0.25, verified_size=2**19, wrong_range_count=2, first_path="/a"
     )
+
+
+def test_idle_drive_time_is_attributed_to_the_reason_of_the_jobs_with_files_on_tape(record):
+    record.jobs[0].record_status(100, "tape", 10**7)
+    record.jobs[0].record_status(112, "cache", 10**7)
+    record.jobs[1].record_status(100, "recall_quota", 0)
+    times, stalls = attribute_drive_time(record, 50)
+    assert {cause: round(time, 1) for cause, time in times.items() if time} == {
+        "streaming": 20,
+        "no order": 2,
+        "cache": 3,
+        "after the last read": 25,
+    }
+    assert stalls == [(pytest.approx(5), pytest.approx(10), "drive", "cache")]
+
+
+def test_gap_between_the_chunks_of_a_file_is_not_idle_time(record):
+    record.tape_events[1] |= {"path": "/a", "offset": 10**7}
+    times, stalls = attribute_drive_time(record, 50)
+    assert (times["inside files"], stalls) == (5, [])
+
+
+def test_empty_slots_are_attributed_to_the_jobs_that_could_use_them(record):
+    for job, code in zip(record.jobs, ("staging", "disk_time"), strict=True):
+        job.record_status(100, code, 0)
+    record.jobs[0].launch_time, record.jobs[0].end_time = 118, 142
+    times, stalls = attribute_slot_time(record, 50, "east", 2)
+    assert {cause: round(time, 1) for cause, time in times.items() if time} == {
+        "used": 20,
+        "staging": 9,
+        "disk_time": 10,
+        "launch": 1,
+        "save": 6,
+        "no demand": 4,
+    }
+    assert max(stalls) == (pytest.approx(20), 0, "east", "disk_time")
+
+
+def test_summary_names_each_job_that_missed_its_rate_and_stays_short(record):
+    record.jobs[0].workers[0].wait_time = 4
+    record.jobs[1].state, record.jobs[1].reason = "revoked", "a worker starved " * 100
+    summary = build_report(record).summary
+    assert "sequential API 0 20%@20" in summary
+    assert "1 sequential API revoked@50: a worker starved" in summary
+    record.jobs.extend(record.jobs * 50)
+    record.workload.jobs.extend(record.workload.jobs * 50)
+    text = format_report(build_report(record))
+    assert len(text) - text.index("seed 1: makespan") < 1900
