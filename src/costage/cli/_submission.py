@@ -28,6 +28,9 @@ def _combine_decorators(*decorators: _Decorator) -> _Decorator:
 
 
 wait_option = click.option("--wait", is_flag=True, help="Wait for the job to end; exit with 0 only if it completed.")
+resumable_option = click.option(
+    "--resumable", is_flag=True, help="Let a task run again after it has changed a shared directory or an older output."
+)
 add_dataset_parameters = _combine_decorators(
     click.argument("dataset", nargs=-1, shell_complete=complete_path),
     click.option(
@@ -67,8 +70,15 @@ add_job_parameters = _combine_decorators(
         "--output",
         metavar="GLOB",
         multiple=True,
-        help="Give each worker a private directory, and save its matching files under /outputs/USER/JOB/INDEX/.",
+        help="Save each task's matching files under /outputs/USER/JOB/INDEX/, and drop its other files.",
     ),
+    click.option("--optional-output", metavar="GLOB", multiple=True, help="Like --output, but may match nothing."),
+    click.option(
+        "--shared-directory",
+        is_flag=True,
+        help="Run tasks in this directory itself, instead of private copies, to share a log, a lock or a database.",
+    ),
+    resumable_option,
     click.option("--output-size", metavar="SIZE", help="The space to reserve for all of the job's outputs."),
     click.option("--processes", type=int, metavar="N", help="Start N processes that run the workers as threads."),
     click.option("--cpus", type=int, metavar="N", help="The CPUs of each worker."),

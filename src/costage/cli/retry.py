@@ -6,6 +6,7 @@ import click
 
 from costage.cli._jobs import add_job_selection, select_jobs
 from costage.cli._output import format_count, print_message
+from costage.cli._submission import resumable_option
 from costage.client.jobs import Job
 from costage.client.transfers import map_in_threads
 from costage.model.errors import PathNotFoundError
@@ -22,6 +23,7 @@ from costage.model.jobs import JobState
 @click.option("--cpus", type=int, metavar="N", help="Another number of CPUs for each worker.")
 @click.option("--memory", metavar="SIZE", help="Another memory size for each worker.")
 @click.option("--output-size", metavar="SIZE", help="Another size to reserve for outputs.")
+@resumable_option
 def command(references: tuple[str, ...], label: str | None, exclude: tuple[str, ...], **resources: Any) -> None:
     """Rerun the unfinished tasks of jobs, and print their ids.
 

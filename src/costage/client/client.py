@@ -260,7 +260,7 @@ class Client:
     def _submit_spec(self, spec: JobSpec, dry_run: bool = False) -> job_api.JobView:
         if spec.site is not None and spec.site != ANY_SITE:
             self.session.config.get_site(spec.site)
-        if spec.output_globs:
+        if spec.all_output_globs:
             spec = attach_snapshot(self, spec, is_dry_run=dry_run)
         status = self.session.call(job_api.SubmitJob(spec, self.session.site, dry_run))
         if note := status.repetition_note or status.warning:

@@ -57,7 +57,10 @@ class ReserveOptions(StageOptions, total=False):
 
 class JobOptions(ReserveOptions, total=False):
     output: str | Sequence[str] | None
+    optional_output: str | Sequence[str] | None
     output_size: str | None
+    shared_directory: bool
+    resumable: bool
     processes: int | None
     files_per_task: int | None
     cpus: int | None
@@ -74,6 +77,7 @@ class RetryOptions(TypedDict, total=False):
     cpus: int | None
     memory: str | None
     output_size: str | None
+    resumable: bool
 
 
 _OPTION_TYPES = {JobKind.STAGE: StageOptions, JobKind.RESERVE: ReserveOptions, JobKind.COMPUTE: JobOptions}
@@ -100,27 +104,34 @@ def build_job_spec(
     policy = options.get("on_revoke") or RevokePolicy.STOP
     if policy not in list(RevokePolicy):
         raise UsageError(f"invalid on_revoke {policy!r}: expected one of {', '.join(RevokePolicy)}")
-    output, after = options.get("output") or (), options.get("after")
+    resources = msgspec.structs.asdict(_parse_resources(options))
     spec = JobSpec(
         dataset=normalize_dataset(dataset),
         secondary=normalize_dataset(secondary) if (secondary := options.get("secondary")) else (),
-        after=_list_job_references(after),
+        after=_list_job_references(options.get("after")),
         kind=kind,
         name=options.get("name"),
         label=options.get("label"),
         process_count=_check_count("processes", options.get("processes")),
         files_per_task=_check_count("files_per_task", options.get("files_per_task")),
-        output_globs=tuple(map(_check_output_glob, [output] if isinstance(output, str) else output)),
+        output_globs=_parse_output_globs(options.get("output")),
+        optional_output_globs=_parse_output_globs(options.get("optional_output")),
+        uses_shared_directory=bool(options.get("shared_directory")),
         on_revoke=RevokePolicy(policy),
         allow_incomplete=bool(options.get("allow_incomplete")),
-        **msgspec.structs.asdict(_parse_resources(options)),
+        **{name: value for name, value in resources.items() if value is not None},
     )
+    if spec.uses_shared_directory and spec.all_output_globs:
+        raise UsageError(
+            "--shared-directory cannot be combined with --output or --optional-output, which need private directories: "
+            "write to $COSTAGE_OUTPUT_DIRECTORY instead"
+        )
     if kind != JobKind.COMPUTE:
         return spec
     environment = _copy_environment(options.get("environment"))
     directory = _resolve_directory(options.get("directory") or ".")
     arguments = _check_command(command, directory, environment)
-    if spec.output_globs or not spec.after:  # A dependency may write the script into the submit directory.
+    if spec.all_output_globs or not spec.after:  # A dependency may write the script into the submit directory.
         _check_script(arguments, directory, environment)
     return msgspec.structs.replace(spec, command=arguments, working_directory=directory, environment=environment)
 
@@ -144,6 +155,7 @@ def _parse_resources(options: RetryOptions) -> ResourceChanges:
         time_limit=_parse_optional(parse_duration, options.get("time")),
         output_size=_parse_optional(parse_size, options.get("output_size")),
         memory_size=_parse_optional(parse_size, options.get("memory")),
+        is_resumable=True if options.get("resumable") else None,
     )
 
 
@@ -157,6 +169,10 @@ def _check_count(option: str, count: int | None) -> int | None:
     if not hasattr(count, "__index__") or not 0 < count < 2**31:
         raise UsageError(f"invalid {option} {count!r}: expected an integer from 1 to {2**31 - 1}")
     return int(count)
+
+
+def _parse_output_globs(patterns: str | Sequence[str] | None) -> tuple[str, ...]:
+    return tuple(map(_check_output_glob, [patterns] if patterns and isinstance(patterns, str) else patterns or ()))
 
 
 def _check_output_glob(pattern: str) -> str:

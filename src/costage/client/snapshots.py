@@ -194,7 +194,7 @@ def _save_snapshot(client: "Client", path: str, data: bytes, directory: str) -> 
 
 def attach_snapshot(client: "Client", spec: JobSpec, *, is_dry_run: bool) -> JobSpec:
     """Return `spec` with the snapshot in its environment, or with the path of an output that holds it."""
-    builder = SnapshotBuilder(spec.working_directory, spec.command, spec.output_globs)
+    builder = SnapshotBuilder(spec.working_directory, spec.command, spec.all_output_globs)
     data = zlib.compress(msgspec.msgpack.encode(builder.build_snapshot()), 1)
     if builder.oversized_names:
         logging.getLogger(__name__).warning(
@@ -219,7 +219,7 @@ def attach_snapshot(client: "Client", spec: JobSpec, *, is_dry_run: bool) -> Job
             # The copy of a refused job would count against the quota.
             trial = msgspec.structs.replace(spec, environment=spec.environment | {SNAPSHOT_VARIABLE: reference})
             if not spec.name:  # A repetition must be exact. Otherwise the save reports a full quota, with its size.
-                trial = msgspec.structs.replace(trial, output_globs=())
+                trial = msgspec.structs.replace(trial, output_globs=(), optional_output_globs=())
             client.session.call(SubmitJob(trial, client.session.site, is_dry_run=True))
             _save_snapshot(client, reference, data, spec.working_directory)
     return msgspec.structs.replace(spec, environment=spec.environment | {SNAPSHOT_VARIABLE: reference})

@@ -79,6 +79,18 @@ class JobSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     """Like `dataset`, for files that any task may read and that belong to none."""
     after: tuple[str, ...] = ()
     """The ids or names of jobs that must complete first."""
+    optional_output_globs: tuple[str, ...] = ()
+    """Like `output_globs`, but each may match nothing."""
+    uses_shared_directory: bool = False
+    """Tasks run in `working_directory` itself, and not in private copies."""
+    is_resumable: bool = False
+    """A task may run again although that repeats its side effects. A retry can set it."""
+    script_digests: dict[str, str] = msgspec.field(default_factory=dict)
+    """For a job with a name: by path, the digest of each script that the command names."""
+
+    @property
+    def all_output_globs(self) -> tuple[str, ...]:
+        return *self.output_globs, *self.optional_output_globs
 
 
 class ExcludedFile(msgspec.Struct, frozen=True, array_like=True):
@@ -126,7 +138,7 @@ class Job(Record, frozen=True):
     excluded_files: tuple[ExcludedFile, ...] = ()
     excluded_tasks: tuple[int, ...] = ()
     """The tasks whose files are all excluded. They count as finished, and have no outputs."""
-    submitted_options: dict[str, str | int | float | None] = msgspec.field(default_factory=dict)
+    submitted_options: dict[str, str | bool | int | float | None] = msgspec.field(default_factory=dict)
     """The original values of the fields of `spec` that a retry has changed."""
     reduced_tasks: dict[int, bytes] = msgspec.field(default_factory=dict)
     """By attempt, the tasks that lost files to an exclusion after it. Their runs up to it may have read those."""

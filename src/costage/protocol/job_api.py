@@ -132,6 +132,7 @@ class ResourceChanges(msgspec.Struct, frozen=True):
     cpu_count: int | None = None
     memory_size: int | None = None
     output_size: int | None = None
+    is_resumable: bool | None = None
 
 
 class RetryJob(JobChangeRequest[JobView], frozen=True):

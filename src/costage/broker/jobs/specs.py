@@ -55,7 +55,7 @@ def validate_spec(spec: JobSpec) -> None:
         raise UsageError(f"invalid job name {spec.name!r}: a number would be taken for a job id")
     if len(spec.after) > MAX_DEPENDENCY_COUNT:
         raise UsageError(f"--after names {len(spec.after)} jobs, above the limit of {MAX_DEPENDENCY_COUNT}")
-    for pattern in spec.output_globs:
+    for pattern in spec.all_output_globs:
         if not pattern or pattern.startswith("/") or ".." in pattern.split("/"):
             raise UsageError(f"invalid output pattern {pattern!r}: expected a relative path without '..'")
     if spec.kind is JobKind.COMPUTE and not spec.command:
@@ -160,7 +160,7 @@ def check_output_size(context: BrokerContext, job: Job) -> None:
 
 def check_free_output_size(context: BrokerContext, job: Job) -> None:
     """Raise JobRefusedError if saved outputs and other jobs' reservations leave too little space for `job`."""
-    size = context.output_reservations.get_unused_size(job) or int(bool(job.spec.output_globs))
+    size = context.output_reservations.get_unused_size(job) or int(bool(job.spec.all_output_globs))
     if not size or (quota := get_output_quota(context, job.user)) is None:
         return
     reserved_size = context.output_reservations.get_reserved_size(job.user, job.job_id)
