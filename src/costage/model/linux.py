@@ -1,4 +1,4 @@
-"""The Linux system calls that Python 3.11 does not wrap."""
+"""The Linux system calls that Python 3.11 does not wrap, or that builds for old kernels omit, as conda-forge's do."""
 
 import ctypes
 import mmap
@@ -6,6 +6,10 @@ import os
 import struct
 import weakref
 
+TCP_NOTSENT_LOWAT = 25
+_SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434
+"""The same on all architectures. glibc wraps them only since 2.36."""
+_RWF_NOWAIT = 8
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
@@ -40,6 +44,22 @@ def become_subreaper() -> None:
 
 def set_parent_death_signal(signal_number: int) -> None:
     call_libc("prctl", _PR_SET_PDEATHSIG, ctypes.c_ulong(signal_number))
+
+
+def open_pidfd(process_id: int) -> int:
+    """Like `os.pidfd_open`."""
+    return call_libc("syscall", *map(ctypes.c_long, (_SYS_PIDFD_OPEN, process_id, 0)))
+
+
+def send_pidfd_signal(descriptor: int, signal_number: int) -> None:
+    """Like `signal.pidfd_send_signal`."""
+    call_libc("syscall", *map(ctypes.c_long, (_SYS_PIDFD_SEND_SIGNAL, descriptor, signal_number, 0, 0)))
+
+
+def read_without_waiting(descriptor: int, buffer: memoryview | bytearray, offset: int) -> int:
+    """Like `os.preadv` with RWF_NOWAIT: read from the page cache into a non-empty `buffer`, or raise an OSError."""
+    vector = (ctypes.c_size_t * 2)(ctypes.addressof(ctypes.c_char.from_buffer(buffer)), len(buffer))
+    return call_libc("preadv2", descriptor, vector, 1, ctypes.c_int64(offset), _RWF_NOWAIT)
 
 
 def _get_cached_status(path: str) -> tuple[int, ...]:

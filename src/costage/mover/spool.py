@@ -23,7 +23,7 @@ from typing import BinaryIO, NamedTuple
 from costage.model.checksums import Hasher, get_algorithm
 from costage.model.durable import sync_directory
 from costage.model.errors import IntegrityError
-from costage.model.linux import populate_page_cache
+from costage.model.linux import populate_page_cache, read_without_waiting
 from costage.model.records import FileInfo
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks, get_block_extent, get_block_size
 from costage.model.striping.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
@@ -117,22 +117,26 @@ class SpoolReader:
     async def read_block(self, number: int) -> TaggedBlock:
         # The block is nearly always in the page cache, and a thread would cost more than the copy.
         with contextlib.suppress(SpoolDamagedError):
-            return self._load_block(number, os.RWF_NOWAIT)
-        return await asyncio.to_thread(self._load_block, number, 0)
+            return self._load_block(number, read_without_waiting)
+        return await asyncio.to_thread(self._load_block, number, _read_into)
 
-    def _load_block(self, number: int, flags: int) -> TaggedBlock:
+    def _load_block(self, number: int, read_into: Callable[[int, memoryview, int], int]) -> TaggedBlock:
         data_descriptor, tags_descriptor = self._descriptors
         offset, length = get_block_extent(self._file.size, number)
         (data, view), tags = allocate_bytes(length), bytearray(TAGS_SIZE)
         try:
-            read_size = os.preadv(data_descriptor, [view], offset, flags)
-            os.preadv(tags_descriptor, [tags], number * TAGS_SIZE, flags)
+            read_size = read_into(data_descriptor, view, offset)
+            read_into(tags_descriptor, memoryview(tags), number * TAGS_SIZE)
         except OSError as error:
             raise SpoolDamagedError(f"cannot read the spool file of {self._file.path}: {error}") from None
         block = TaggedBlock(number, data, bytes(tags))
         if read_size < length or not verify_block(self._file.content_id, block):
             raise SpoolDamagedError(f"block {number} of the spool file of {self._file.path} does not match its tag")
         return block
+
+
+def _read_into(descriptor: int, buffer: memoryview, offset: int) -> int:
+    return os.preadv(descriptor, [buffer], offset)
 
 
 def _allocate_pages(path: Path, offset: int) -> None:

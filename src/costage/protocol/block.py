@@ -19,6 +19,7 @@ from costage.model.errors import (
     ProtocolError,
     UnavailableError,
 )
+from costage.model.linux import TCP_NOTSENT_LOWAT
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent
 
@@ -175,7 +176,7 @@ def get_error_status(error: CostageError) -> int:
 def configure_wide_area_socket(connection: socket.socket) -> None:
     """Prepare either end of a connection between sites."""
     # Bytes that wait in the process, not in the kernel, can still be cancelled.
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, BLOCK_SIZE // 2)
+    connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, BLOCK_SIZE // 2)
     # Autotuning takes seconds to open a new connection's window. A high SO_RCVLOWAT makes Linux enlarge the buffer at
     # once, and unlike SO_RCVBUF it leaves autotuning on (journal/staging-rate.md).
     for low_watermark in (3 * BLOCK_SIZE, 1):

@@ -18,6 +18,7 @@ from typing import Any, cast
 
 from xxhash import xxh3_128
 
+from costage.model.linux import open_pidfd, send_pidfd_signal
 from costage.store.disk_marker import read_marker, remove_marker, write_marker
 
 ROLLBACK_FLAG = "member/costage-rolled-back"
@@ -63,7 +64,7 @@ class DiskGuard:
         if self.writer_descriptors:
             return
         read_descriptor, write_descriptor = os.pipe()
-        descriptors = read_descriptor, os.pidfd_open(os.getpid())
+        descriptors = read_descriptor, open_pidfd(os.getpid())
         self._process = subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, self._directory, *map(str, descriptors)],
             stdout=subprocess.PIPE,
@@ -124,7 +125,7 @@ def run_guard(directory: Path, exit_descriptor: int, process_descriptor: int) ->
     except OSError as error:
         cause = str(error)
     with contextlib.suppress(ProcessLookupError):
-        signal.pidfd_send_signal(process_descriptor, signal.SIGKILL)
+        send_pidfd_signal(process_descriptor, signal.SIGKILL)
     return f"etcd must not continue with the data in {directory}: {cause}"
 
 

@@ -8,7 +8,6 @@ As a program, this module repeats the comparison while etcd runs.
 
 import asyncio
 import contextlib
-import os
 import signal
 import sys
 import time
@@ -16,6 +15,7 @@ import time
 import aiohttp
 import msgspec
 
+from costage.model.linux import open_pidfd, send_pidfd_signal
 from costage.protocol.tls import create_client_context
 
 _MIN_CHECK_INTERVAL, _MAX_CHECK_INTERVAL = 5.0, 120.0
@@ -123,7 +123,7 @@ async def monitor_member(process_descriptor: int, check: MemberCheck) -> None:
     with contextlib.suppress(asyncio.CancelledError):
         await comparison
         print("killing etcd, whose keys differ from those of the majority: start it again", file=sys.stderr, flush=True)
-        signal.pidfd_send_signal(process_descriptor, signal.SIGKILL)
+        send_pidfd_signal(process_descriptor, signal.SIGKILL)
 
 
 async def _wait_for_divergence(check: MemberCheck) -> None:
@@ -135,4 +135,4 @@ async def _wait_for_divergence(check: MemberCheck) -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(monitor_member(os.pidfd_open(int(sys.argv[1])), MemberCheck(sys.argv[2], sys.argv[3])))
+    asyncio.run(monitor_member(open_pidfd(int(sys.argv[1])), MemberCheck(sys.argv[2], sys.argv[3])))

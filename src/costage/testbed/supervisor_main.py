@@ -7,7 +7,7 @@ import signal
 import sys
 from contextlib import suppress
 
-from costage.model.linux import become_subreaper
+from costage.model.linux import become_subreaper, open_pidfd
 from costage.model.processes import raise_descriptor_limit
 from costage.testbed import control, linux
 from costage.testbed.configuration import DirectoryLayout
@@ -22,7 +22,7 @@ def run_supervisor(layout: DirectoryLayout, is_shaped: bool, owner_pid: int) -> 
         fcntl.flock(os.open(layout.logs, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         sys.exit(f"a testbed is already running in {layout.root}")
-    owner_descriptors = [os.pidfd_open(owner_pid)] if owner_pid else []
+    owner_descriptors = [open_pidfd(owner_pid)] if owner_pid else []
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     raise_descriptor_limit()
     become_subreaper()

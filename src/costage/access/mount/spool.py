@@ -20,6 +20,7 @@ from costage.client.session import Session
 from costage.client.worker_share import current_worker
 from costage.client.write.updates import UpdateUploader
 from costage.model.errors import CostageError, VersionConflictError
+from costage.model.linux import open_pidfd
 from costage.model.paths import LOCK_NAME
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
@@ -322,7 +323,7 @@ class OutputSpool:
         may_wait = CAN_READ_EXIT_STATUS and (pending_saves.is_awaited_by_supervisor or not self.is_supervised)
         if may_wait and not self.is_unlinked and (process_id := self.writers.find_finalizing_interpreter(thread_id)):
             with ExitStack() as stack:
-                stack.callback(os.close, descriptor := os.pidfd_open(process_id))
+                stack.callback(os.close, descriptor := open_pidfd(process_id))
                 is_append, is_replacement = self.get_append_base() is not None, self.get_base_id() is None
                 self._save_version(is_complete=False, accepts_appends=is_append, awaits_exit_status=True)
                 if not self.has_diverged:

@@ -16,6 +16,7 @@ from costage.agent.compute.accounts import Account
 from costage.agent.compute.backend import Allocation, Interruption, build_supervisor_command
 from costage.agent.compute.directories import commit_handle
 from costage.model.config import AbsolutePath, Section
+from costage.model.linux import open_pidfd
 from costage.model.processes import list_descendants, parse_stat_fields, read_process_file
 from costage.worker.job_directory import JobDirectory
 from costage.worker.process_tree import kill_processes
@@ -73,7 +74,7 @@ def _kill_job_processes(directory: JobDirectory, session_id: int | None) -> int:
 
 async def _wait_for_process(process_id: int) -> None:
     loop, has_exited = asyncio.get_running_loop(), asyncio.Event()
-    with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(process_id), "rb", buffering=0) as process_file:
+    with contextlib.suppress(ProcessLookupError), open(open_pidfd(process_id), "rb", buffering=0) as process_file:
         loop.add_reader(process_file.fileno(), has_exited.set)
         try:
             await has_exited.wait()

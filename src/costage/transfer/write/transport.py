@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
 from costage.model.imports import deferred_import_lock
+from costage.model.linux import TCP_NOTSENT_LOWAT
 from costage.transfer.sockets import connect_socket
 
 if TYPE_CHECKING:
@@ -48,7 +49,7 @@ async def open_threaded_transport(
         raise
     protocol.connection_made(_ThreadedTransport(connection, tls_socket, protocol))
     # A write is never cancelled, so the kernel may take a whole block in one call.
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_SIZE)
+    connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, _MAX_UNSENT_SIZE)
 
 
 def _continue_handshake(connection: "TlsSocket") -> bool:
