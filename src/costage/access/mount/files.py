@@ -1,4 +1,4 @@
-"""The handlers of requests about open files.
+"""Open files: their versions, writers and locks. `reads.py` has the read path.
 
 The handles of one node share the kernel's pages, and so their content. A writer therefore does not join the readers
 of a finished version: its open fails with ESTALE, and the kernel repeats it on a new node.
@@ -12,26 +12,24 @@ import os
 import stat
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
 from typing import TypeVar
 
 from costage.access.mount import abi
-from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.channel import FuseRequest, Reply
 from costage.access.mount.critical_sections import CriticalSections
 from costage.access.mount.directory_locks import DirectoryLocks
 from costage.access.mount.locks import LockTable, decode_lock
 from costage.access.mount.nodes import Node, NodeTable
-from costage.access.mount.page_cache import PageCache, PageCacheSink
 from costage.access.mount.processes import get_process_id, is_shell, list_ancestors, list_sticky_input_sizes
+from costage.access.mount.reads import REQUESTER_HANDLE_ID, FileReads, Handle
 from costage.access.mount.refused_updates import RefusedUpdates
 from costage.access.mount.spool import OutputSpool
 from costage.access.mount.tree import Tree, require_output_path
 from costage.client.read.context import expects_completion
 from costage.client.read.file import InputFile, open_input
-from costage.client.reservation_monitor import get_monitor, refuse_read
+from costage.client.reservation_monitor import refuse_read
 from costage.client.session import REFUSAL_ERRORS, Session, current_caller_check
-from costage.client.worker_share import WorkerId, current_worker, get_task_index, get_worker_id
+from costage.client.worker_share import get_task_index
 from costage.model.errors import ConflictError, CostageError, PathNotFoundError, VersionConflictError
 from costage.model.paths import is_output_path
 from costage.model.processes import get_program_name
@@ -42,7 +40,6 @@ from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
 from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry, build_incomplete_error
 
 _ResultT = TypeVar("_ResultT")
-_REQUESTER_HANDLE_ID = 0
 _COMPLETION_TIMEOUT = 30.0
 _COMPLETION_POLL_INTERVAL = 0.1
 
@@ -54,42 +51,17 @@ def _may_only_read(flags: int) -> bool:
     return flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR
 
 
-@dataclass(slots=True)
-class _Handle:
-    node: Node
-    source: InputFile | None
-    """None if the node had a spool when it was opened, or was opened as a lock file."""
-    is_writable: bool
-    is_direct: bool
-    worker_id: WorkerId | int
-    opener_id: int
-    spool: OutputSpool | None = None
-    """Set once the handle counts as one of its writers."""
-    is_updater: bool = False
-    """It was opened to read, and to write in place."""
-    section_generation: int = 0
-    """That of the critical sections at its latest read."""
-    has_read: bool = False
-    has_locked: bool = False
-    is_stale: bool = False
-    """It has acquired a lock, but cannot get the content that the previous holder left."""
-
-
 class OpenFiles:
     """A handle's id is that of the request that opened it."""
 
-    def __init__(
-        self, session: Session, nodes: NodeTable, tree: Tree, cache_policy: CachePolicy, page_cache: PageCache
-    ) -> None:
-        self.cache_policy = cache_policy
+    def __init__(self, session: Session, nodes: NodeTable, tree: Tree, reads: FileReads) -> None:
+        self.reads = reads
         self.device_id = self.device_descriptor = 0
         """The `st_dev` of the mount and its /dev/fuse descriptor, which are known once it exists."""
-        self._page_cache = page_cache
-        self._monitor = get_monitor(session)
         self._session = session
         self._nodes = nodes
         self._tree = tree
-        self._handles: dict[int, _Handle] = {}
+        self._handles: dict[int, Handle] = {}
         self._locks = LockTable(session, tree.is_job_input, self._save_unlocked_update)
         self.sections = CriticalSections(self._locks)
         self.directory_locks = DirectoryLocks(self._locks, self.sections)
@@ -107,8 +79,8 @@ class OpenFiles:
         """By thread id: the handle of the file that the thread last opened for reading, if that file is incomplete."""
 
     def open_file(self, request: FuseRequest) -> Reply:
-        if request.thread_id == self._page_cache.requester_id:
-            return [abi.OPEN_OUT.pack(_REQUESTER_HANDLE_ID, abi.FOPEN_KEEP_CACHE | abi.FOPEN_NOFLUSH)]
+        if request.thread_id == self.reads.requester_id:
+            return [abi.OPEN_OUT.pack(REQUESTER_HANDLE_ID, abi.FOPEN_KEEP_CACHE | abi.FOPEN_NOFLUSH)]
         return self.open_node(request, self._nodes.get_node(request.node_id), *abi.OPEN_IN.unpack_from(request.body))
 
     def open_node(self, request: FuseRequest, node: Node, flags: int) -> Reply:
@@ -120,10 +92,8 @@ class OpenFiles:
             self._tree.refuse_partial_match(request.thread_id, node.entry)
         if is_read and (refusal := self._tree.expansions.find_refusal(request.thread_id, node.path)):
             refuse_read(self._session, node.path, refusal)
-        worker_id = get_worker_id()
-        is_direct = self.cache_policy.should_bypass_cache(request.thread_id, is_reserved=bool(self._monitor.rate))
-        is_direct |= bool(flags & os.O_DIRECT) and self.cache_policy.can_map_direct_files
-        handle = self._handles[request.id] = _Handle(node, None, is_writable, is_direct, worker_id, request.thread_id)
+        handle = self._handles[request.id] = self.reads.create_handle(request.thread_id, node, flags)
+        worker_id, is_direct, handle.is_writable = handle.worker_id, handle.is_direct, is_writable
         handle.is_updater = flags & (os.O_ACCMODE | os.O_APPEND) == os.O_RDWR
         with node.lock:
             node.handle_count += 1
@@ -132,6 +102,8 @@ class OpenFiles:
                 self._open_for_writing(request, handle, flags)
                 self._unflushed_nodes[request.id] = node
                 self._record_copy(request.thread_id, node)
+            elif not is_output_path(node.path):
+                self.reads.open_archive_file(handle)
             elif self._is_lock_file(request.thread_id, node):
                 is_direct = True  # The kernel would answer a read of an empty file itself.
                 self._stale_paths.pop(request.thread_id, None)
@@ -139,10 +111,7 @@ class OpenFiles:
                 if node.spool:
                     self._check_spool(request.thread_id, node, node.spool)
                 else:
-                    source = handle.source = self._open_for_reading(request.thread_id, node)
-                    # A writer may change the pages of an output.
-                    if source.content_id is not None and not is_direct and not is_output_path(node.path):
-                        source.attach_sink(PageCacheSink(self._page_cache, node.path, source.content_id, source.size))
+                    handle.source = self._open_for_reading(request.thread_id, node)
                 self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=True)
                 if is_output_path(node.path):
                     remove_own_marker(node.path, get_task_index(worker_id), str(request.thread_id))
@@ -184,8 +153,11 @@ class OpenFiles:
         previous_id = None
         while time.monotonic() < deadline:
             is_being_updated = self._locks.is_being_updated(path)
-            if (entry := self._tree.fetch_entry(path)).is_complete:
-                return True
+            try:
+                if (entry := self._tree.fetch_entry(path)).is_complete:
+                    return True
+            except PathNotFoundError:
+                return True  # The repeated open reports it.
             if not is_being_updated and entry.content_id == previous_id:
                 break
             previous_id = entry.content_id
@@ -265,19 +237,9 @@ class OpenFiles:
         return entry
 
     def _open_source(self, node: Node) -> InputFile:
-        try:
-            source = self._open_input(node.path)
-            if source.content_id == node.entry.content_id:
-                self._tree.recall_next_files(node.path)
-                return source
-        except PathNotFoundError:
-            pass
-        # The kernel looks the path up again, and repeats the open.
-        node.listing_id = None
-        self._tree.resume_confirmations()
-        raise OSError(errno.ESTALE, f"{node.path} was removed or replaced after its lookup")
+        return self._open_when_complete(node.path, lambda: self.reads.open_source(node))
 
-    def _open_for_writing(self, request: FuseRequest, handle: _Handle, flags: int) -> None:
+    def _open_for_writing(self, request: FuseRequest, handle: Handle, flags: int) -> None:
         node = handle.node
         require_output_path(node.path)
         is_final = request.thread_id in self._repeating_writer_ids or request.opcode == abi.Opcode.CREATE
@@ -317,7 +279,7 @@ class OpenFiles:
             reader_ids = [key for key in reader_ids if not self._locks.has_lock(key)]
         return bool(reader_ids) and not node.has_writers
 
-    def _list_handles(self, node: Node) -> list[_Handle]:
+    def _list_handles(self, node: Node) -> list[Handle]:
         return [handle for handle in list(self._handles.values()) if handle.node is node]
 
     def _create_spool(self, thread_id: int, node: Node, flags: int, *, is_final: bool) -> OutputSpool:
@@ -350,9 +312,8 @@ class OpenFiles:
 
     def read_file(self, request: FuseRequest) -> Reply:
         handle_id, offset, length = abi.TRANSFER_IN.unpack_from(request.body)
-        if handle_id == _REQUESTER_HANDLE_ID:
-            entry = self._nodes.get_node(request.node_id).entry
-            return [self._page_cache.read_pages(entry.content_id, offset, min(length, entry.size - offset))]
+        if handle_id == REQUESTER_HANDLE_ID:
+            return self.reads.read_requested_pages(request, offset, length)
         handle = self._handles[handle_id]
         if not handle.has_read and handle.node.entry.checkpoint_task:
             record_access(handle.node.path, get_task_index(handle.worker_id), "read")
@@ -363,19 +324,11 @@ class OpenFiles:
             handle.section_generation = self.sections.generation
             # The open may have preceded the lock.
             self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=False)
-        if spool := node.spool:
-            return [spool.read_data(offset, length)]
-        if (source := node.locked_source or handle.source) is None:
-            if node.is_complete and not node.entry.size:
-                return []
-            refuse_read(self._session, node.path, build_incomplete_error(node.path))
-        self.cache_policy.record_read(request.thread_id, handle.is_direct, offset, length, node.entry.size)
-        current_worker.set(handle.worker_id)
-        return source.pread_chunks(offset, length)
+        return self.reads.read_handle(request, handle, offset, length)
 
     def _find_spool(self, request: FuseRequest) -> OutputSpool | None:
         """Return the spool of the request's handle, if that is writable."""
-        # Kernels before 5.16 ignore FOPEN_NOFLUSH, and so flush `_REQUESTER_HANDLE_ID`.
+        # Kernels before 5.16 ignore FOPEN_NOFLUSH, and so flush `REQUESTER_HANDLE_ID`.
         handle = self._handles.get(abi.UINT64_IN.unpack_from(request.body)[0])
         return handle.spool if handle else None
 
@@ -509,7 +462,7 @@ class OpenFiles:
             if handle.opener_id in process_ids and is_mutable and node is not locked_node and not node.spool:
                 self._invalidate_pages(node)
 
-    def _refresh_content(self, handle: _Handle, *, is_replaced: bool, may_retry: bool) -> None:
+    def _refresh_content(self, handle: Handle, *, is_replaced: bool, may_retry: bool) -> None:
         """Move the handle's node to the latest content, unless that changes it under a reader that uses no lock."""
         handles = self._list_handles(node := handle.node)
         is_pinned = any(each.has_read and not each.has_locked for each in handles)

@@ -22,6 +22,7 @@ from costage.access.mount.files import OpenFiles
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache
 from costage.access.mount.processes import get_process_id
+from costage.access.mount.reads import FileReads
 from costage.access.mount.tasks import follow_task_starts
 from costage.access.mount.tree import Tree
 from costage.client.client import Client
@@ -75,7 +76,8 @@ def serve_mount(
         tree.load_inputs(paths)
     if has_tasks:
         follow_task_starts(client.session, tree, page_cache)
-    files = OpenFiles(client.session, nodes, tree, CachePolicy(direct_io), page_cache)
+    reads = FileReads(client.session, nodes, tree, CachePolicy(direct_io), page_cache)
+    files = OpenFiles(client.session, nodes, tree, reads)
     operations = _Operations(nodes, tree, files, page_cache)
     with open_device(directory) as descriptor:
         page_cache.start()
@@ -142,7 +144,7 @@ class _Operations:
     def _negotiate_features(self, request: FuseRequest) -> Reply:
         max_readahead, features = abi.INIT_IN.unpack_from(bytes(request.body).ljust(abi.INIT_IN.size, b"\0"))
         features &= sum(Feature)
-        self._files.cache_policy.can_map_direct_files = bool(features & Feature.DIRECT_IO_ALLOW_MMAP)
+        self._files.reads.cache_policy.can_map_direct_files = bool(features & Feature.DIRECT_IO_ALLOW_MMAP)
         high_flags, low_flags = divmod(features, 2**32)
         queue_limits = [_MAX_BACKGROUND_REQUEST_COUNT] * 2
         size_limits = abi.MAX_TRANSFER_SIZE, 1, abi.MAX_TRANSFER_SIZE // mmap.PAGESIZE
