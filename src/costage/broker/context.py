@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from costage.broker.storage.output_reservations import OutputReservations
 from costage.broker.storage.space import SpaceLedger
+from costage.broker.timers import SILENCE_TIMEOUT as SILENCE_TIMEOUT
+from costage.broker.timers import TimerTable
 from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
 from costage.model.jobs import Job
@@ -25,12 +27,10 @@ from costage.model.records import (
 )
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout
-from costage.protocol.service_api import REPORT_INTERVAL, AgentReport
+from costage.protocol.service_api import AgentReport
 from costage.store.environments import EnvironmentCipher
 from costage.store.namespace import Namespace
 
-SILENCE_TIMEOUT = 6 * REPORT_INTERVAL
-"""An agent, mover or server that has been silent for this long is unreachable."""
 _MAX_SPACE_REQUEST_COUNT = 1000
 _CHANGE_DECODER = msgspec.msgpack.Decoder(Change)
 
@@ -58,8 +58,8 @@ class BrokerContext:
 
     def begin_term(self, now: float) -> None:
         self.started_at = now
-        """When this broker became the leader; a timeout without a record restarts then."""
-        self._earlier_silences = dict(self.state.silences)
+        """When this broker became the leader. A timeout that must outlast that uses `timers`."""
+        self.timers = TimerTable(self.state, now)
         self.agent_report_times: dict[str, float] = {}
         self.agent_reports: dict[str, AgentReport] = {}
         """The latest report of each site, from its agent or from a deputy."""
@@ -168,11 +168,19 @@ class BrokerContext:
         """`report_time` is that of the latest report of an agent or a mover to this leader."""
         if report_time is not None:
             return report_time
-        record = self._earlier_silences.get(process_name)
-        # The process may have returned while no broker led, or since the backup of a restored state.
-        if record is None or self.state.recoveries or now - self.started_at < SILENCE_TIMEOUT:
-            return self.started_at
-        return self.started_at - record.duration
+        return now - self.timers.measure_duration(now, f"silence/{process_name}", self.started_at)
+
+    def record_timers(self, now: float) -> None:
+        report_times = {agent.name: self.agent_report_times.get(agent.site) for agent in self.config.agents}
+        report_times |= {mover.name: self.mover_report_times.get(mover.name) for mover in self.config.movers}
+        for name, report_time in report_times.items():
+            if report_time is not None and now - report_time < SILENCE_TIMEOUT:
+                self.timers.reset_timer(f"silence/{name}")
+            else:
+                self.timers.measure_duration(now, f"silence/{name}", report_time or self.started_at)
+        is_connected = any(self.is_site_reachable(now, site) for site in self.agent_report_times)
+        for change in self.timers.collect_changes(now, is_connected=is_connected):
+            self.apply(change)
 
     def measure_site_silence(self, now: float, site: str) -> float:
         name = next((agent.name for agent in self.config.agents if agent.site == site), "")

@@ -15,7 +15,6 @@ from costage.broker.jobs.reasons import Reason
 from costage.broker.overview import OverviewBuilder
 from costage.broker.request_guard import RequestGuard
 from costage.broker.scheduler import Scheduler
-from costage.broker.silences import record_silences
 from costage.broker.storage.deputies import DeputyTable
 from costage.broker.storage.draining import DrainMonitor
 from costage.broker.storage.durability import OutputRepairer
@@ -149,7 +148,6 @@ class BrokerCore:
         self.catalog_changes.handle_tick()
         self._locks.handle_tick(now)
         self._servers.handle_tick(now)
-        record_silences(self.context, now)
         self._maintenance.handle_tick(now)
         self._migrator.handle_tick(now)
         self._restripes.handle_tick(now)
@@ -160,6 +158,7 @@ class BrokerCore:
         self._repairer.handle_tick(now)
         self.scheduler.handle_tick(now)
         self.guard.handle_tick(now)
+        self.context.record_timers(now)
 
     def take_changes(self) -> list[Change]:
         changes, self.context.changes = self.context.changes, []

@@ -69,9 +69,6 @@ class Server(Record, frozen=True):
     inventory_id: str = ""
     """The latest inventory that an agent reconciled; empty once the server was lost."""
     host: str = ""
-    silent_duration: float = 0.0
-    refusing_duration: float = 0.0
-    """How long brokers have seen it unreachable, or refusing writes, so that the next broker continues the count."""
     may_be_resumed: bool = False
     """Only a backup says `is_draining`, so a recovery awaits the server until an operator drains it again."""
 
@@ -396,8 +393,16 @@ class SharedPaths(Record, frozen=True):
     paths: tuple[str, ...]
 
 
+class Timer(Record, frozen=True):
+    """A lower bound of the time for which active brokers have seen a condition hold, such as a server's silence."""
+
+    key: str
+    duration: float
+    recorded_at: float
+
+
 class Silence(Record, frozen=True):
-    """A lower bound of the time for which active brokers have had no report from an agent or a mover."""
+    """Release 0.3's predecessor of `Timer`, which a broker only removes."""
 
     process_name: str
     duration: float

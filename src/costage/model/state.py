@@ -34,6 +34,7 @@ from costage.model.records import (
     SharedPaths,
     Silence,
     StaleCatalog,
+    Timer,
     Upload,
     UserPolicy,
 )
@@ -53,6 +54,7 @@ Change = (
     | Layout
     | Maintenance
     | Silence
+    | Timer
     | MeasuredCost
     | Output
     | OutputTombstone
@@ -151,6 +153,7 @@ class ClusterState:
         self.pending_outputs: dict[int, PendingOutput] = {}
         self.outputs: dict[str, Output] = {}
         self.silences: dict[str, Silence] = {}
+        self.timers: dict[str, Timer] = {}
         self.discarded_results: dict[int, DiscardedResult] = {}
         self.shared_paths: dict[str, SharedPaths] = {}
         self.user_policies: dict[str, UserPolicy] = {}
@@ -186,6 +189,7 @@ class ClusterState:
             "OutputTombstone": self.output_tombstones,
             "DiscardedResult": self.discarded_results,
             "Silence": self.silences,
+            "Timer": self.timers,
             "SharedPaths": self.shared_paths,
             "UserPolicy": self.user_policies,
             "Job": self.jobs,

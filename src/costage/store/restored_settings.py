@@ -30,7 +30,7 @@ def _merge_servers(restored: ClusterState, present: ClusterState, includes_backu
         else:
             server = replace(server, may_be_resumed=server.is_draining)
         if later and server.state is ServerState.LOST and later.state is not ServerState.LOST:
-            server = replace(server, state=ServerState.UNREACHABLE, silent_duration=0.0)
+            server = replace(server, state=ServerState.UNREACHABLE)
         restored.apply(server)
 
 

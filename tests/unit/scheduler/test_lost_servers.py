@@ -12,14 +12,20 @@ def list_states(model):
 
 
 def run_terms(model, count, downtime=0):
+    """Run the brokers for 0.35 timeouts `count` times."""
     for _ in range(count):
         model.restart_broker(downtime)
-        model.advance(downtime + 0.35 * TIMEOUT)
+        model.advance(downtime)
+        model.advance(model.term_duration)
+        for _ in range(round(0.35 * TIMEOUT / model.term_duration) - 1):
+            model.restart_broker()
+            model.advance(model.term_duration)
 
 
-@pytest.fixture
-def model(create_model):
+@pytest.fixture(params=[0.35, 0.07])
+def model(create_model, request):
     model = create_model({"a": 1}, server_lost_timeout=TIMEOUT)
+    model.term_duration = request.param * TIMEOUT
     model.advance(5)
     return model
 
@@ -72,3 +78,24 @@ def test_failovers_do_not_restart_the_timeout_of_a_silent_mover(model):
     assert list_movers() == {mover}
     run_terms(model, 2)
     assert mover not in list_movers()
+
+
+@pytest.mark.parametrize("files_per_task", [None, 1])
+def test_failovers_do_not_restart_the_time_limit(model, files_per_task):
+    fields = {"worker_count": 1, "files_per_task": files_per_task} if files_per_task else {"worker_count": 20}
+    job_id = model.submit("/data/a", runtime=10 * TIMEOUT, time_limit=TIMEOUT, **fields)
+    model.advance_until(lambda: model.state.job_statuses[job_id].is_launched)
+    model.submit("/data/a", worker_count=20)
+    run_terms(model, 2)
+    assert model.get_job(job_id).state == "running"
+    run_terms(model, 2)
+    assert model.get_job(job_id).state == "revoked"
+
+
+def test_timers_are_removed_when_their_conditions_end(model):
+    model.unreachable.add("east")
+    run_terms(model, 1)
+    assert model.state.timers
+    model.unreachable.clear()
+    model.advance(5)
+    assert not model.state.timers

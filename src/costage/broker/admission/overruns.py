@@ -28,6 +28,8 @@ def compute_overrun_time(context: BrokerContext, booking: Booking, started_at: f
         # The earlier leader knew for how long a task job was below its width.
         allowance = job.time_limit if job.spec.files_per_task else min(job.time_limit, TAKEOVER_ALLOWANCE)
         deadline = max(deadline, takeover_time + allowance)
+        # The allowance restarts with each term, but the time that earlier terms have charged remains.
+        deadline = min(deadline, takeover_time + job.time_limit - booking.earlier_charged_time)
     return deadline + LAUNCH_ALLOWANCE + booking.excused_time
 
 
@@ -53,6 +55,9 @@ class OverrunRevoker:
                         fraction = 1 - booking.held_worker_count / job.worker_count
                 runtime = min(elapsed_time, now - booking.started_at)
                 booking.excused_time += runtime * max(is_waiting, fraction)
+                if booking.started_at < context.started_at:
+                    key, since = f"charged/{job_id}/{booking.plan.attempt}", context.started_at + booking.excused_time
+                    booking.earlier_charged_time = context.timers.measure_duration(now, key, since) - (now - since)
                 self._lifecycle.fair_share.record_usage(
                     now, job, runtime * booking.held_worker_count / job.worker_count
                 )

@@ -92,8 +92,9 @@ class SpacePlanner:
         )
         if self.is_active or not is_waiting:
             self.active_at, self._inactive_since = now, math.inf
+            self._context.timers.reset_timer("inactive")
         else:
-            self._inactive_since = min(self._inactive_since, now)
+            self._inactive_since = now - self._context.timers.measure_duration(now, "inactive")
         self.is_idle = now > self._inactive_since + SILENCE_TIMEOUT
         may_recover = now < self._inactive_since + self._context.config.server_lost_timeout and self._has_outage(now)
         self._idle_since = min(self._idle_since, now) if self.is_idle and not may_recover else math.inf
@@ -233,6 +234,7 @@ class SpacePlanner:
 
     def cancel_requests(self, now: float, file_ids: list[int]) -> None:
         self.active_at, self._inactive_since, self._idle_since = now, math.inf, math.inf
+        self._context.timers.reset_timer("inactive")
         self.is_idle = self.is_deadlocked = False
         for file_id in file_ids:
             self._stager.discard_incomplete_replicas(file_id, ~int(self._index.pending[file_id]))

@@ -79,6 +79,8 @@ class Booking:
     """None until the agent reports."""
     widths: dict[int, int] = field(default_factory=dict)
     """By grant version, the workers that the agent may hold because of it."""
+    earlier_charged_time: float = 0.0
+    """A lower bound of the part of the time limit that was used up before this term."""
     idle_since: float | None = None
     """When its last task at a closed site exited, or its last task whose files can be recalled."""
 

@@ -51,6 +51,7 @@ class LayoutMigrator:
         self._changed_sites.clear()
         self._restripes.underprotected_layout_ids = set().union(*self._cache_due_times.values())
         for site, due_times in self._cache_due_times.items():
+            due_times |= {key: self._compute_due_time(now, key) for key, time in due_times.items() if time > -math.inf}
             if due_times and self._context.can_replace_replicas(now, site):
                 self._continue_migration(now, site)
 
@@ -65,11 +66,16 @@ class LayoutMigrator:
             if min(targets).exceeds(assess_protection(layout, servers.hosts)):
                 due_times[layout_id] = -math.inf
             elif min(targets).exceeds(assess_protection(layout, servers.hosts, servers.retired)):
-                delay = PERMANENT_LOSS_FACTOR * context.config.server_lost_timeout
-                due_times[layout_id] = previous_times.get(layout_id, now + delay)
+                due_times[layout_id] = self._compute_due_time(now, layout_id)
+        for layout_id in previous_times.keys() - due_times.keys():
+            context.timers.reset_timer(f"underprotected/{layout_id}")
         self._cache_due_times[site] = due_times
-        if due_times != previous_times:
+        if due_times.keys() != previous_times.keys():
             self._scans.pop(site, None)
+
+    def _compute_due_time(self, now: float, layout_id: int) -> float:
+        duration = self._context.timers.measure_duration(now, f"underprotected/{layout_id}")
+        return now - duration + PERMANENT_LOSS_FACTOR * self._context.config.server_lost_timeout
 
     def _continue_migration(self, now: float, site: str) -> None:
         # Half of the restripes stay available to repairs and drains.

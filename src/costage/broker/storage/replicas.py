@@ -170,7 +170,8 @@ class ReplicaTracker:
                 continue
             is_displaced = ReplicaKey(file_id, replica.generation) in self._displaced[site]
             progressed_at = max(started_at, self._restripes.completion_times.get(site, started_at))
-            is_stalled = now - progressed_at >= context.config.server_lost_timeout
+            stall_duration = context.timers.measure_duration(now, f"recovering/{site}", progressed_at)
+            is_stalled = stall_duration >= context.config.server_lost_timeout
             is_needed = is_managed and self._prevents_second_recall(now, replica)
             if not (is_displaced and is_needed if is_stalled else is_displaced or is_needed):
                 context.set_replica_state(replica, ReplicaState.DAMAGED)

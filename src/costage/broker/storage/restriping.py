@@ -30,8 +30,6 @@ class RestripeManager:
         self.completion_times: dict[str, float] = {}
         """By site, when a target last replaced its source."""
         self.underprotected_layout_ids: set[int] = set()
-        self._idle_times: dict[str, float] = {}
-        """By site, when it last had no restripe."""
         for restripe in context.state.restripes.values():
             self._observe_change(None, restripe)
         context.state.observers.append(self._observe_change)
@@ -44,8 +42,10 @@ class RestripeManager:
 
     def is_advancing(self, now: float, site: str) -> bool:
         """Return whether `site` has restripes, and has begun or completed one within `server_lost_timeout`."""
-        times = self._idle_times.get(site, self._context.started_at), self.completion_times.get(site, 0.0)
-        return bool(self.restripes[site]) and now - max(times) < self._context.config.server_lost_timeout
+        return bool(self.restripes[site]) and self._measure_stall(now, site) < self._context.config.server_lost_timeout
+
+    def _measure_stall(self, now: float, site: str) -> float:
+        return self._context.timers.measure_duration(now, f"restripes/{site}")
 
     def start_restripes(self, site: str, replicas: Iterable[Replica], *, is_urgent: bool = False) -> None:
         """Start to restripe the next batch of `replicas`. Request evictions for those that do not fit."""
@@ -83,15 +83,27 @@ class RestripeManager:
                 context.apply(replace(target, state=ReplicaState.SEALED, is_durable=source.is_durable))
                 self._delete_replica(restripe, source)
                 self.completion_times[report.site] = now
+                context.timers.reset_timer(f"restripes/{report.site}")
+                context.timers.reset_timer(f"recovering/{report.site}")
         for restripe in self._find_restripes(report.site, report.deleted, ReplicaState.DELETING):
             context.remove_record(Restripe, restripe.generation)
 
     def handle_tick(self, now: float) -> None:
         context = self._context
-        self._idle_times |= {site.name: now for site in context.config.sites if not self.restripes[site.name]}
+        unmanaged_durations = {}
+        for site in self.restripes:
+            if self.restripes[site]:
+                self._measure_stall(now, site)
+            else:
+                context.timers.reset_timer(f"restripes/{site}")
+            if context.is_storage_managed(now, site) or not self.restripes[site]:
+                context.timers.reset_timer(f"unmanaged/{site}")
+            else:
+                since = context.storage_report_times.get(site, context.started_at)
+                unmanaged_durations[site] = context.timers.measure_duration(now, f"unmanaged/{site}", since)
         for restripe in list(context.state.restripes.values()):
             target = restripe.replica
-            silence = now - context.storage_report_times.get(target.site, context.started_at)
+            silence = unmanaged_durations.get(target.site, 0.0)
             if target.state is ReplicaState.FILLING and (
                 silence >= context.config.server_lost_timeout or not self._get_source(target)
             ):

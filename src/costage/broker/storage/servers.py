@@ -10,8 +10,6 @@ from costage.protocol.service_api import REPORT_INTERVAL, AgentReport, ServerHea
 
 # Probes start early enough to answer before SILENCE_TIMEOUT, so the outage of an agent leaves its servers up.
 _PROBE_DELAY = 2 * REPORT_INTERVAL
-_DURATION_STEP_COUNT = 10
-"""How often in a `server_lost_timeout` the duration of a fault is committed."""
 
 
 class ServerMonitor:
@@ -28,8 +26,6 @@ class ServerMonitor:
         """The latest heartbeat or successful probe."""
         self._failing_sites: dict[str, set[str]] = {}
         """The sites that have failed to reach each server since its latest contact."""
-        self._failing_since: dict[str, float] = {}
-        self._refusing_since: dict[str, float] = {}
         for server in context.config.servers:
             if server.name not in context.state.servers:
                 context.apply(
@@ -84,15 +80,7 @@ class ServerMonitor:
     def _record_contact(self, now: float, name: str) -> None:
         self._contact_times[name] = now
         self._failing_sites.pop(name, None)
-        self._failing_since.pop(name, None)
-        if (server := self._context.state.servers.get(name)) and server.silent_duration:
-            self._context.apply(replace(server, silent_duration=0.0))
-
-    def _round_duration(self, duration: float) -> float:
-        timeout = self._context.config.server_lost_timeout
-        if duration >= timeout:
-            return timeout
-        return math.floor(duration / timeout * _DURATION_STEP_COUNT) * timeout / _DURATION_STEP_COUNT
+        self._context.timers.reset_timer(f"unreachable/{name}")
 
     def _record_heartbeat(self, now: float, site: str, heartbeat: ServerHeartbeat) -> None:
         name = heartbeat.name
@@ -118,39 +106,31 @@ class ServerMonitor:
             # The first error is kept, since each failed write has another text.
             write_error=heartbeat.write_error and ((old and old.write_error) or heartbeat.write_error),
             inventory_id=heartbeat.inventory_id if heartbeat.is_reconciled else old.inventory_id if old else "",
-            refusing_duration=self._round_duration(now - self._refusing_since.get(name, now)),
         )
         if new != old:
             self._context.apply(new)
 
     def _has_disk_failed(self, now: float, old: Server | None, heartbeat: ServerHeartbeat) -> bool:
+        timers, key = self._context.timers, f"refusing/{heartbeat.name}"
         if not heartbeat.write_error:
-            self._refusing_since.pop(heartbeat.name, None)
+            timers.reset_timer(key)
             return False
-        duration = now - self._refusing_since.setdefault(heartbeat.name, now - (old.refusing_duration if old else 0))
         was_failed = old is not None and old.state is ServerState.FAILED
-        return was_failed or duration >= self._context.config.server_lost_timeout
+        return was_failed or timers.measure_duration(now, key) >= self._context.config.server_lost_timeout
 
     def handle_tick(self, now: float) -> None:
         context = self._context
         reachable_sites = {site for site in context.agent_report_times if context.is_site_reachable(now, site)}
         for name, failing_sites in self._failing_sites.items():
+            server, key = context.state.servers[name], f"unreachable/{name}"
             if not reachable_sites:
-                self._failing_since.pop(name, None)
-            if not reachable_sites or not reachable_sites <= failing_sites:
+                context.timers.reset_timer(key)
+            if not reachable_sites or not reachable_sites <= failing_sites or server.state is ServerState.LOST:
                 continue
-            server = context.state.servers[name]
-            # The server may have been up since the backup of a restored state.
-            earlier_duration = 0.0 if context.state.recoveries else server.silent_duration
-            failing_since = self._failing_since.setdefault(name, now - earlier_duration)
+            failing_since = now - context.timers.measure_duration(now, key)
             if now - self._contact_times.get(name, context.started_at) < SILENCE_TIMEOUT:
                 continue
             if server.is_reachable:
                 context.apply(replace(server, state=ServerState.UNREACHABLE))
             elif server.state is ServerState.UNREACHABLE and context.is_timed_out(now, name, failing_since):
                 context.apply(replace(server, state=ServerState.LOST, inventory_id=""))
-            elif (
-                server.state is ServerState.UNREACHABLE
-                and (duration := self._round_duration(now - failing_since)) > server.silent_duration
-            ):
-                context.apply(replace(server, silent_duration=duration))

@@ -333,13 +333,20 @@ class UploadManager:
         self._put_upload(replace(upload, state=UploadState.ABORTED, updated_at=now))
         self._context.delete_replicas(upload.file_id)
 
+    def _is_abandoned(self, now: float, upload: Upload) -> bool:
+        context = self._context
+        if upload.updated_at >= context.started_at:
+            return now - upload.updated_at > context.config.upload_timeout
+        key = f"upload/{upload.content_id}/{upload.updated_at}"
+        return context.timers.measure_duration(now, key, context.started_at) > context.config.upload_timeout
+
     def handle_tick(self, now: float) -> None:
         if now < self._next_expiry_time:
             return
         self._next_expiry_time = now + _EXPIRY_INTERVAL
         context, state = self._context, self._context.state
         for upload in list(self._open_uploads.values()):
-            if now - max(upload.updated_at, context.started_at) > context.config.upload_timeout:
+            if self._is_abandoned(now, upload):
                 self._abort_upload(now, upload)
             elif self._blocks_job(upload):
                 self._record_wait(now, upload)
