@@ -60,14 +60,17 @@ def test_shared_directory_is_readable_only_by_its_grantees(testbed, run_costage)
     assert "private" in run_costage(f"cat {root}/a", 1, user="ada")
 
 
-def test_used_up_quota_refuses_a_job_before_any_recall(testbed, run_costage):
+def test_used_up_quota_queues_a_job_before_any_recall(testbed, run_costage):
     testbed.archive_files([ArchiveFile("/data/a", 1000)])
     quota = json.loads(run_costage("quota --json", user="ada"))
     assert 0 < quota["output_quota"] < quota["free_output_size"]
     run_costage("admin quota ada --outputs 2kB", user="admin")
     for name, option in (("a", "--output-size 1500B"), ("b", "--output out")):
         run_costage(f"put - /outputs/ada/{name}", input="x" * 1000, user="ada")
-        assert "output quota of ada" in run_costage(f"submit /data/a {option} -- true", 1, user="ada")
+        job_id = run_costage(f"submit /data/a {option} -- true", user="ada").split()[0]
+        status = json.loads(run_costage(f"status {job_id} --json", user="ada"))
+        assert (status["state"], status["reason_code"]) == ("queued", "output_space")
+        assert "output quota of ada" in status["reason"]
     assert "2 kB of 2 kB" in run_costage("quota", user="ada")
     assert testbed.tape.read_log() == []
 

@@ -124,8 +124,10 @@ def test_python_api_takes_an_analysis_to_a_shared_result(testbed, slurm, alice, 
         large_options = options | {"output_size": f"{client.get_quota().output_quota * 2 // 3}B"}
         job = client.submit("/data/run1", ["sh", "analysis.sh"], secondary=PATHS[3], workers=2, **large_options)
         (directory / "analysis.sh").write_text("exit 1")
-        with pytest.raises(costage.JobRefusedError, match="other jobs reserve"):
-            client.submit("/data/run1", ["true"], **large_options)
+        assert any(status.state != "queued" for status in job.watch_status(TIMEOUT))
+        waiting_job = client.submit("/data/run1", ["true"], workers=1, **large_options)
+        assert any("other jobs reserve" in status.reason for status in waiting_job.watch_status(TIMEOUT, 0.2))
+        waiting_job.cancel()
         command = ["sh", "-c", f"{read_command} > size"]
         merge = client.submit(f"/outputs/{ALICE}/{job.id}", command, after=job.id, workers=1, **options)
         (directory / "start").touch()

@@ -2,7 +2,6 @@
 
 import pytest
 
-from costage.model.errors import JobRefusedError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
 from costage.model.records import UserPolicy
@@ -10,6 +9,7 @@ from costage.protocol.admin_api import SetDraining, SetUserPolicy
 from costage.protocol.user_api import GetQuota
 from costage.testbed import Server, Site
 from tests.unit.scheduler.test_draining import drain_servers
+from tests.unit.scheduler.test_output_quotas import assert_waits_for_output_space
 
 
 @pytest.mark.parametrize("is_retained", [False, True])
@@ -49,7 +49,7 @@ def test_default_quota_excludes_what_jobs_of_other_users_reserve(create_model):
         {"a": 1}, sites=(Site("archive", 0, (Server(3, 10**9),)), Site("east", 20, (Server(3, 10**9),)))
     )
     for user in ("ada", "bob"):
-        model.submit("/data/a", user=user, runtime=100, output_size=4 * 10**8)
+        model.wait_for_state(model.submit("/data/a", user=user, runtime=100, output_size=4 * 10**8), "running")
     quota = model.call(GetQuota(), Identity("carol"))
     assert 0 < quota.output_quota <= quota.free_output_size - 8 * 10**8
 
@@ -60,9 +60,8 @@ def test_submission_reserves_no_space_of_a_drained_server(create_model):
     )
     model.call(SetUserPolicy(UserPolicy("demo", output_quota=10**10)))
     drain_servers(model, ("server-archive-0",))
-    with pytest.raises(JobRefusedError, match="draining"):
-        model.submit("/data/a", output_size=9 * 10**8)
-    model.submit("/data/a", output_size=4 * 10**8)
+    assert_waits_for_output_space(model, model.submit("/data/a", output_size=9 * 10**8), "draining")
+    model.run_job("/data/a", output_size=4 * 10**8)
 
 
 def test_jobs_that_are_submitted_during_a_drain_do_not_block_it(create_model):
@@ -72,6 +71,5 @@ def test_jobs_that_are_submitted_during_a_drain_do_not_block_it(create_model):
     model.call(SetUserPolicy(UserPolicy("demo", output_quota=10**10)))
     model.call(SetDraining(("server-archive-0",), True), Identity("admin", is_admin=True))
     model.wait_for_state(model.submit("/data/a", runtime=1000, output_size=4 * 10**8), "running")
-    with pytest.raises(JobRefusedError, match="draining"):
-        model.submit("/data/a", runtime=1000, output_size=4 * 10**8)
+    assert_waits_for_output_space(model, model.submit("/data/a", runtime=1000, output_size=4 * 10**8), "draining")
     drain_servers(model, ("server-archive-0",))

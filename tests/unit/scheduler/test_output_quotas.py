@@ -1,4 +1,4 @@
-"""Jobs that are known to fail are refused before any recall."""
+"""Admission books the space for outputs. A job waits for it, unless it can never fit."""
 
 import pytest
 
@@ -12,7 +12,7 @@ from costage.model.segments import Segment
 from costage.protocol.admin_api import SetUserPolicy
 from costage.protocol.job_api import CancelJob, RetryJob
 from costage.protocol.upload_api import ReserveUpload, UploadSpec
-from costage.protocol.user_api import GetQuota
+from costage.protocol.user_api import GetQuota, RemoveOutput
 from tests.unit.scheduler.test_task_outputs import USER, Attempt
 
 
@@ -20,15 +20,25 @@ def reserve_upload(model, user, name, size):
     return model.call(ReserveUpload(UploadSpec(name, f"/outputs/{user}/{name}", size, False, "east")), Identity(user))
 
 
+def assert_waits_for_output_space(model, job_id, text):
+    model.advance(30)
+    view = model.get_job(job_id)
+    assert (view.state, view.reason_code) == ("queued", "output_space") and text in view.reason
+    assert job_id not in model.state.job_plans
+
+
 def test_output_size_reserves_quota_until_it_is_used_or_the_job_ends(create_model):
     model = create_model({"a": 10})
     model.call(SetUserPolicy(UserPolicy("demo", output_quota=1000)))
-    model.submit("/data/a", output_size=600, runtime=1000)
-    with pytest.raises(JobRefusedError, match="other jobs reserve 600 B"):
-        model.submit("/data/a", output_size=401)
-    second_id = model.submit("/data/a", output_size=400, after=("1",))
-    with pytest.raises(JobRefusedError, match="need space"):
-        model.submit("/data/a", output_globs=("out",))
+    model.wait_for_state(model.submit("/data/a", output_size=600, runtime=1000), "running")
+    assert_waits_for_output_space(model, waiting_id := model.submit("/data/a", output_size=401), "jobs reserve 600 B")
+    model.call(CancelJob(str(waiting_id)), USER)
+    second_id = model.submit("/data/a", output_size=400, runtime=1000, worker_count=2)
+    model.wait_for_state(second_id, "running")
+    assert_waits_for_output_space(
+        model, waiting_id := model.submit("/data/a", output_globs=("out",), worker_count=2), "need space"
+    )
+    model.call(CancelJob(str(waiting_id)), USER)
     with pytest.raises(QuotaExceededError, match="reserve"):
         reserve_upload(model, "demo", "other", 1)
 
@@ -42,14 +52,55 @@ def test_output_size_reserves_quota_until_it_is_used_or_the_job_ends(create_mode
     assert OutputReservations(model.state).get_reserved_size("demo") == 400
 
     model.call(CancelJob(str(second_id)), USER)
-    model.submit("/data/a", output_size=300)
-    with pytest.raises(JobRefusedError, match="other jobs reserve 300 B"):
-        model.call(RetryJob(str(second_id)), USER)
+    model.wait_for_state(model.submit("/data/a", output_size=300, runtime=1000, worker_count=2), "running")
+    model.call(RetryJob(str(second_id)), USER)
+    assert_waits_for_output_space(model, second_id, "other jobs reserve 300 B")
+
+
+@pytest.mark.parametrize("files_per_task", [None, 1])
+def test_job_waits_until_other_users_release_the_default_quota(create_model, files_per_task):
+    model = create_model({"a": 10, "b": 10})
+    size = model.call(GetQuota(), USER).output_quota - 10
+    reserve_upload(model, "dan", "a", 1000)
+    for user in ("ada", "bob"):
+        model.wait_for_state(
+            model.submit("/data/a", user=user, output_size=size, runtime=100, worker_count=2), "running"
+        )
+    job_id = model.submit("/data/b", output_size=size, files_per_task=files_per_task)
+    assert_waits_for_output_space(model, job_id, "other jobs reserve")
+    assert not model.core.scheduler.index.pinned[list(model.state.jobs[job_id].file_ids)].any()
+    model.wait_for_state(job_id, "completed")
+
+
+def test_job_recalls_nothing_while_saved_outputs_fill_its_quota(create_model):
+    model = create_model({"a": 10})
+    model.call(SetUserPolicy(UserPolicy("demo", output_quota=1000)))
+    model.state.apply(
+        Output("/outputs/demo/a", model.state.next_file_id, 900, 7, "adler32:00000001", "demo", 0.0, True)
+    )
+    with pytest.raises(JobRefusedError, match="exceeds the output quota"):
+        model.submit("/data/a", output_size=1001)
+    job_id = model.submit("/data/a", output_size=1000)
+    assert_waits_for_output_space(model, job_id, "100 B is left of the output quota of demo")
+    assert not model.state.recalls and not model.tape_log
+    model.call(RemoveOutput("/outputs/demo/a"), USER)
+    model.wait_for_state(job_id, "completed")
+
+
+def test_small_outputs_do_not_overtake_a_large_one_forever(create_model):
+    model = create_model({"a": 10})
+    model.call(SetUserPolicy(UserPolicy("demo", output_quota=1000)))
+    model.wait_for_state(model.submit("/data/a", output_size=300, runtime=20, worker_count=2), "running")
+    job_id = model.submit("/data/a", output_size=900)
+    for _ in range(10):
+        model.submit("/data/a", output_size=300, runtime=20, worker_count=2)
+        model.advance(8)
+    assert model.get_job(job_id).state == "completed"
 
 
 def test_reservation_holds_when_the_quota_shrinks(create_model):
     model = create_model({"a": 10})
-    model.submit("/data/a", output_size=200, runtime=1000)
+    model.wait_for_state(model.submit("/data/a", output_size=200, runtime=1000), "running")
     model.call(SetUserPolicy(UserPolicy("demo", output_quota=50)))
     with pytest.raises(QuotaExceededError, match="1/0/c"):
         Attempt(model).stage_files("1/0/a", "1/0/b", "1/0/c")
@@ -101,6 +152,7 @@ def test_version_that_a_retry_keeps_still_uses_the_quota(create_model):
 def test_output_in_a_segment_still_uses_its_jobs_reservation(create_model):
     model = create_model({"a": 10})
     job_id = model.submit("/data/a", output_size=1000, runtime=1000)
+    model.wait_for_state(job_id, "running")
     output = Output("/outputs/demo/a", model.state.next_file_id, 900, 7, "adler32:00000001", "demo", 0.0, True, job_id)
     model.state.apply(output)
     for change in list(iterate_archivals(model.state, Segment(outputs=(output,)))):

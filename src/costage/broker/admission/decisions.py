@@ -3,6 +3,7 @@
 import bisect
 import enum
 import math
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -24,6 +25,7 @@ from costage.broker.jobs.bookings import Booking, BookingTable, Proposal, build_
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import WaitCause, WaitReason, describe_silence
 from costage.broker.jobs.runtimes import RuntimePredictor
+from costage.broker.storage.quotas import find_output_shortage
 from costage.model.jobs import Job, JobKind
 from costage.model.tasks import count_tasks
 
@@ -79,10 +81,14 @@ class Decider:
     estimator: StagingEstimator
     first_job_ids: dict[str, int] = field(default_factory=dict)
     """By site, the first job of this round that waits to start and has no cold file."""
+    output_claims: Counter[str] = field(default_factory=Counter)
+    """By user, the output space that later jobs must leave to an earlier one."""
 
     def decide_job(self, idle_plans: list[Proposal], urgency: int, promised_size: int) -> Decision:
         """Choose the site where a queued job starts first."""
-        now, decisions = self.timeline.now, []
+        now, job, decisions = self.timeline.now, idle_plans[0].job, []
+        if reason := find_output_shortage(self.context, job, Counter()):
+            return self._build_wait(idle_plans[0], reason, math.inf)  # Only a removal of outputs ends this wait.
         for plan in idle_plans:
             if plan.job.spec.kind is not JobKind.RESERVE and not self.context.is_site_reachable(now, plan.site):
                 decisions.append(self._build_wait(plan, describe_silence(self.context, now, plan.site), math.inf))
@@ -91,7 +97,16 @@ class Decider:
                 decisions.append(self.decide_tasks(window, urgency, promised_size))
             else:
                 decisions.append(self._decide_shares(plan, urgency, promised_size))
-        return min(decisions, key=lambda each: (each.expected_start, each.action, not each.staging.proposal.is_local))
+        decision = min(
+            decisions, key=lambda each: (each.expected_start, each.action, not each.staging.proposal.is_local)
+        )
+        reserved_sizes = self.context.output_reservations.get_sizes_by_user() + self.output_claims
+        if decision.action is not Action.WAIT and (reason := find_output_shortage(self.context, job, reserved_sizes)):
+            proposal = decision.staging.proposal
+            release_time = self._estimate_release_time(job, proposal.site)
+            wait = self._build_wait(proposal, reason, release_time if release_time < math.inf else 0)
+            return wait._replace(needs_prefetch=True)
+        return decision
 
     def _compute_start_demand(self, proposal: Proposal) -> Demand:
         return self.costs.compute_demand(

@@ -20,6 +20,7 @@ from costage.broker.jobs.bookings import Booking, Proposal, SourceUse
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.isolation import isolate_job
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason, describe_silence
+from costage.broker.storage.quotas import MAX_AVAILABLE_FRACTION
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobState
 from costage.model.units import format_size
 
@@ -306,6 +307,9 @@ class PlanningRound:
             )
         elif booking.held_worker_count:
             return
+        is_overdue = timeline.now > job.submitted_at + job.time_limit
+        if code is WaitCause.OUTPUT_SPACE and decision.needs_prefetch and is_overdue and not self.decider.output_claims:
+            self.decider.output_claims[job.user] = math.ceil((job.spec.output_size or 0) / MAX_AVAILABLE_FRACTION)
         if code in (*_START_WAITS, WaitCause.STAGING) and not cold_size:
             self.decider.first_job_ids.setdefault(proposal.site, job.job_id)
         is_next = code in (*_START_WAITS, WaitCause.STAGING) and (

@@ -18,6 +18,7 @@ class WaitCause(enum.StrEnum):
     DISK_TIME = "disk_time"
     LINK = "link"
     CACHE = "cache"
+    OUTPUT_SPACE = "output_space"
     TAPE = "tape"
     STAGING = "staging"
     RECALL_QUOTA = "recall_quota"

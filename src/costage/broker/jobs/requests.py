@@ -25,7 +25,6 @@ from costage.broker.jobs.specs import (
     MAX_NAME_LENGTH,
     assign_files,
     build_job,
-    check_free_output_size,
     check_output_size,
     validate_spec,
 )
@@ -133,7 +132,6 @@ class JobRequests:
         return self._check_input(identity, JobInput(job, files.columns))
 
     def _resolve_blocked_job(self, job: Job) -> Job:
-        check_free_output_size(self._context, job)
         return self._resolve_input(
             self._state.add_shared_paths(Identity(job.user, job.scopes, groups=job.groups)), job
         ).job
@@ -178,7 +176,6 @@ class JobRequests:
         after_ids = {self._require_readable_job(identity, reference)[0].job_id for reference in request.spec.after}
         job = replace(build_job(now, self._context, identity, request), after_ids=tuple(sorted(after_ids)))
         check_output_size(self._context, job)
-        check_free_output_size(self._context, job)
         job, environment_entries = self._context.environment_cipher.detach_environment(job)
         job_input, assessment = None, Assessment(self.dependencies.find_wait_reason(job))
         warning = ""
@@ -311,7 +308,6 @@ class JobRequests:
         job = change_resources(self._context, job, request.resources)
         check_access(self._context.namespace, self._index, identity, job)
         check_output_size(self._context, job)
-        check_free_output_size(self._context, job)
         if job.file_ids and request.resources != ResourceChanges():
             indexes = None if job.spec.files_per_task else list_unfinished_tasks(job, status) or None
             job_input = JobInput(job, self._context.namespace.get_columns(job.file_ids), indexes)

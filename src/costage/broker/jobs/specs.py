@@ -7,12 +7,7 @@ import msgspec
 
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.datasets import JobFiles, summarize_dataset
-from costage.broker.storage.quotas import (
-    compute_undrained_output_size,
-    get_free_output_size,
-    get_output_quota,
-    get_present_quota,
-)
+from costage.broker.storage.quotas import get_output_quota
 from costage.model.config import ClusterConfig
 from costage.model.errors import JobRefusedError, UsageError
 from costage.model.identity import Identity
@@ -146,46 +141,15 @@ def check_output_size(context: BrokerContext, job: Job) -> None:
     size = job.spec.output_size
     if not size:
         return
-    capacities = sorted(context.space.get_data_capacity(site.name) for site in context.config.sites)
+    capacities = sorted(
+        context.space.get_data_capacity(site.name, with_lost_servers=True) for site in context.config.sites
+    )
     site_limit = context.config.output_fraction * capacities[-2:][0]
     for limit, subject in (
         (site_limit or None, "the space for outputs at two sites"),
-        (context.get_user_policy(job.user).output_quota, f"the output quota of {job.user}"),
+        (get_output_quota(context, job.user), f"the output quota of {job.user}"),
     ):
         if isinstance(limit, int | float) and size > limit:
             raise JobRefusedError(
                 f"job refused: its output size of {format_size(size)} exceeds {subject}, {format_size(limit)}"
-            )
-
-
-def check_free_output_size(context: BrokerContext, job: Job) -> None:
-    """Raise JobRefusedError if saved outputs and other jobs' reservations leave too little space for `job`."""
-    size = context.output_reservations.get_unused_size(job) or int(bool(job.spec.all_output_globs))
-    if not size or (quota := get_output_quota(context, job.user)) is None:
-        return
-    reserved_size = context.output_reservations.get_reserved_size(job.user, job.job_id)
-    subject = f"the output quota of {job.user}"
-    subject += f", of which other jobs reserve {format_size(reserved_size)}" if reserved_size else ""
-    used_size = context.namespace.get_output_size(job.user) + reserved_size
-    free_sizes = {subject: max(quota - used_size, 0)}
-    if any(context.space.output_sizes.values()):
-        free_sizes["the space for outputs at two sites"] = get_free_output_size(context)
-        free_sizes[f"the default output quota of {job.user}"] = max(
-            (get_present_quota(context, job.user) or 0) - used_size, 0
-        )
-    if context.servers.draining:
-        subject = "the space for outputs without the draining servers"
-        free_size, status = compute_undrained_output_size(context), context.state.job_statuses.get(job.job_id)
-        is_new_reservation = job.spec.output_size and (status is None or status.state.is_final)
-        # Until these servers are lost, the drain waits for the sum of all reservations.
-        if is_new_reservation and free_size < get_free_output_size(context):
-            reserved_size += context.output_reservations.sum_other_reservations(job.user)
-            subject += f", of which other jobs reserve {format_size(reserved_size)}" if reserved_size else ""
-            free_size = max(free_size - reserved_size, 0)
-        free_sizes[subject] = free_size
-    for subject, free_size in free_sizes.items():
-        if size > free_size:
-            raise JobRefusedError(
-                f"job refused: its outputs need {format_size(size) if size > 1 else 'space'}, "
-                f"but {format_size(free_size)} is left of {subject}: see `costage quota`"
             )

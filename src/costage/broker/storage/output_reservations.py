@@ -1,8 +1,8 @@
-"""The part of each user's output quota that jobs have reserved with `--output-size`, and not used yet."""
+"""The part of each user's output quota that admitted jobs have reserved with `--output-size`, and not used yet."""
 
 from collections import Counter
 
-from costage.model.jobs import Job, JobStatus
+from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.records import Output, Upload, UploadState
 from costage.model.state import Change, ClusterState
 
@@ -37,7 +37,8 @@ class OutputReservations:
         user, size = self._reservations.pop(job_id, ("", 0))
         self._user_sizes[user] -= size
         job, status = self._state.jobs.get(job_id), self._state.job_statuses.get(job_id)
-        if job and status and not status.state.is_final and (size := self.get_unused_size(job)):
+        is_admitted = status and status.state in (JobState.ADMITTED, JobState.RUNNING)
+        if job and is_admitted and (size := self.get_unused_size(job)):
             self._reservations[job_id] = job.user, size
             self._user_sizes[job.user] += size
 
@@ -51,6 +52,9 @@ class OutputReservations:
     def covers_outputs(self, job: Job) -> bool:
         """Return whether the job's outputs and open uploads are within its reservation."""
         return 0 < self._get_used_size(job) <= (job.spec.output_size or 0)
+
+    def get_sizes_by_user(self) -> Counter[str]:
+        return +self._user_sizes
 
     def sum_other_reservations(self, user: str) -> int:
         return self._user_sizes.total() - self._user_sizes[user]
