@@ -9,6 +9,7 @@ import threading
 import pytest
 
 from costage.client.read.file import open_input
+from costage.model.errors import InternalError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.transfer.connection import BlockConnection
 from tests.unit import test_input_file
@@ -34,12 +35,12 @@ each_pattern = pytest.mark.parametrize("check_read", [check_sequential_read, che
 def test_interrupt_inside_a_reply_leaves_the_file_usable(session, monkeypatch, check_read):
     get_buffer, has_read_ended, remaining_lengths = BlockConnection.get_buffer, threading.Event(), []
 
-    def interrupt_reply(connection, size_hint):
+    def interrupt_reply(connection):
         if connection._remaining_length > 10000 and not remaining_lengths:
             remaining_lengths.append(connection._remaining_length)
             signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
             has_read_ended.wait(20)
-        return get_buffer(connection, size_hint)
+        return get_buffer(connection)
 
     monkeypatch.setattr(session, "key", object())
     monkeypatch.setattr(BlockConnection, "get_buffer", interrupt_reply)
@@ -80,3 +81,11 @@ def test_interrupt_at_any_function_of_a_read_leaves_the_file_usable(session, che
                 return
             finally:
                 sys.settrace(previous_tracer)
+
+
+@each_pattern
+def test_programming_error_in_the_transport_ends_the_read(session, monkeypatch, check_read):
+    monkeypatch.setattr(session, "key", object())
+    monkeypatch.delattr(BlockConnection, "_send_hello")
+    with open_input(session, "/data/large", timeout=20) as file, pytest.raises(InternalError, match="AttributeError"):
+        check_read(file)

@@ -13,6 +13,7 @@ from costage.access.gateway import tls_transport
 from costage.model.errors import IntegrityError
 from costage.protocol.pki import create_security_directory
 from costage.protocol.tls import create_client_context
+from costage.protocol.tls_socket import create_bulk_server_context
 
 CONTENT = random.Random(0).randbytes(2**21)
 """Larger than the buffers of a socket pair."""
@@ -40,7 +41,7 @@ class Connection:
         create_security_directory(directory, ["localhost"])
         self.server_socket, self.client_socket = socket.socketpair()
         self.protocol, self.client_context = RecordingProtocol(), create_client_context(directory)
-        context = tls_transport.create_tls_context(directory)
+        context = create_bulk_server_context(directory)
         self.transport = tls_transport.TlsTransport(self.server_socket, context, self.protocol)
 
     async def __aenter__(self):

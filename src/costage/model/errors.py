@@ -116,3 +116,7 @@ class NotLeaderError(UnavailableError):
 
 class ProtocolError(_UnskippableError):
     """A message is malformed, oversized or of an unsupported version."""
+
+
+class InternalError(_UnskippableError):
+    """A defect in costage, or an unsupported platform. It is never retried."""

@@ -32,7 +32,6 @@ from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import TokenIssuer
 from costage.tape.drive import open_drive
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.write.transport import open_threaded_transport
 from costage.transfer.write.writer import ReplicaWriter
 
 TICK_INTERVAL = 0.1
@@ -269,7 +268,6 @@ async def run_service(config_path: Path, name: str) -> None:
         capability,
         create_client_context(config.security_directory),
         config.servers,
-        open_threaded_transport,
     )
     issuer = TokenIssuer(config.security_directory)
     client = AsyncRpcClient(config.security_directory, lambda: issuer.get_service_token(name))

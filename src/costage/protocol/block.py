@@ -5,7 +5,7 @@ import enum
 import itertools
 import socket
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -184,6 +184,18 @@ def configure_wide_area_socket(connection: socket.socket) -> None:
     # Loss-based congestion control collapses on lossy links. The kernel may lack BBR, or reserve it for root.
     with contextlib.suppress(FileNotFoundError, PermissionError):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
+@contextlib.contextmanager
+def cork_socket(connection: socket.socket, is_needed: bool = True) -> Iterator[None]:
+    """Fill the packets of several sends. OpenSSL would otherwise send one for each record, at twice the system time."""
+    if is_needed:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+    try:
+        yield
+    finally:
+        if is_needed:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
 
 
 def encode_hello(site: str) -> bytes:

@@ -15,6 +15,7 @@ SERVICE_KEY_FILE = "service.key"
 TOKEN_KEY_FILE = "token.key"
 CAPABILITY_KEY_FILE = "capability.key"
 ISSUERS_DIRECTORY = "issuers"
+MAX_TLS_RECORD_SIZE = 1 << 14
 
 
 class _ClientContext(ssl.SSLContext):

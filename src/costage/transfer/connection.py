@@ -2,15 +2,16 @@
 
 import asyncio
 import itertools
+import logging
 import math
 import socket
 import ssl
 import struct
-from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import Any, TypeVar, cast
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from typing import Any, TypeVar
 
 from costage.model.config import split_address
-from costage.model.errors import CostageError, IntegrityError, ProtocolError
+from costage.model.errors import CostageError, IntegrityError, InternalError, ProtocolError
 from costage.model.records import Capability
 from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent, TaggedBlock
 from costage.protocol.block import (
@@ -25,7 +26,6 @@ from costage.protocol.block import (
     ConnectionFailedError,
     Operation,
     PieceKey,
-    configure_wide_area_socket,
     decode_reply_header,
     encode_block_numbers,
     encode_extents,
@@ -36,7 +36,7 @@ from costage.protocol.capabilities import encode_authentication, select_write_gr
 from costage.transfer.buffers import allocate_bytes
 from costage.transfer.detour import PROBE_DELAY, choose_forwarder, is_host_reachable, wait_until_reachable
 from costage.transfer.detour import ServerEndpoint as ServerEndpoint
-from costage.transfer.sockets import connect_socket
+from costage.transfer.transport import Transport, open_transport
 
 SILENCE_TIMEOUT = 6.0
 """A connection with pending requests fails after this long without a byte. A live server sends keepalives."""
@@ -53,18 +53,7 @@ _DISCARD_BUFFER = memoryview(bytearray(1 << 18))
 _NO_DATA = b"", memoryview(b"")
 
 _Result = TypeVar("_Result")
-TransportOpener = Callable[[asyncio.BufferedProtocol, str, int, ssl.SSLContext | None], Awaitable[None]]
-
-
-async def open_loop_transport(
-    protocol: asyncio.BufferedProtocol, host: str, port: int, tls_context: ssl.SSLContext | None
-) -> None:
-    await asyncio.get_running_loop().create_connection(
-        lambda: protocol,
-        sock=await connect_socket(host, port),
-        ssl=tls_context,
-        server_hostname=host if tls_context else None,
-    )
+_logger = logging.getLogger(__name__)
 
 
 class PendingRequest:
@@ -96,7 +85,7 @@ class PendingRequest:
         self.connection.cancel_request(self)
 
 
-class BlockConnection(asyncio.BufferedProtocol):
+class BlockConnection:
     """Connects in the background, and accepts requests at once. A failure fails all of them and is final."""
 
     def __init__(
@@ -107,7 +96,6 @@ class BlockConnection(asyncio.BufferedProtocol):
         tls_context: ssl.SSLContext | None,
         forwarders: Sequence[ServerEndpoint] = (),
         skips_direct_link: bool = False,
-        open_transport: TransportOpener = open_loop_transport,
     ) -> None:
         self.server = server
         self.error: CostageError | None = None
@@ -122,13 +110,12 @@ class BlockConnection(asyncio.BufferedProtocol):
         self.is_link_cut = False
         """Set if the connection failed because the direct link did, so its successor need not probe that again."""
         self._forwarders = forwarders
-        self._open_transport = open_transport
         self._forwarder: ServerEndpoint | None = None
         self._loop = asyncio.get_running_loop()
         self._client_site = client_site
         self._capability = capability
         self._tls_context = tls_context
-        self._transport: asyncio.Transport | None = None
+        self._transport: Transport | None = None
         self._challenge: bytes | None = None
         self._open_callbacks: list[Callable[[], None]] = []
         self._unsent: list[Buffer] = []
@@ -142,7 +129,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._low_water_mark = 1
         self._silent_time = 0.0
         self._silence_timer: asyncio.TimerHandle | None = None
-        self._connect_task = self._loop.create_task(self._open_socket(skips_direct_link))
+        self._start_connect_task(self._open_socket(skips_direct_link))
 
     @property
     def pending_count(self) -> int:
@@ -256,57 +243,42 @@ class BlockConnection(asyncio.BufferedProtocol):
 
     def set_pacing_rate(self, rate: float) -> None:
         """Make the kernel send at most `rate` bytes a second. This has no effect until the connection is open."""
-        if self._transport is not None and not self._transport.is_closing():
+        if self._transport is not None and not self._transport.is_closed:
             value = struct.pack("Q", int(min(rate, 2**63)))
-            self._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, value)
+            self._transport.socket.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, value)
 
     def measure_round_trip(self) -> float:
         """Return the kernel's smoothed round trip, which includes the network's queues, or 0 unless it is open."""
-        if self._transport is None or self._transport.is_closing():
+        if self._transport is None or self._transport.is_closed:
             return 0.0
-        connection = self._transport.get_extra_info("socket")
-        tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
+        tcp_info = self._transport.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
         return int(_TCP_INFO_ROUND_TRIP.unpack(tcp_info)[0]) / 1e6
 
     def abort(self, reason: str = "closed by the client") -> None:
         """Close the connection, and fail its pending requests with a `ConnectionFailedError` that names `reason`."""
         self._fail_connection(self._build_error(ConnectionFailedError, reason))
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        if self.error is not None:
-            self._transport.abort()
-            return
-        # This enlarges the receive buffer at once, and unlike SO_RCVBUF leaves its automatic tuning on.
-        self._set_low_water_mark(MAX_READ_SIZE // 2)
-        self._set_low_water_mark(1)
-        self._transport.write(encode_hello(self._client_site))
-        if self._tls_context is not None:
-            configure_wide_area_socket(transport.get_extra_info("socket"))
-            if self._forwarder is not None:
-                name = self.server.name.encode()
-                self._transport.write(encode_authentication(self._capability, self._forwarder.name, b""))
-                self._transport.write(encode_request_header(Operation.FORWARD, len(name), CONNECTION_REQUEST_ID) + name)
-            # TLS hides the proof from everyone but the server, so it needs no challenge. That saves a round trip.
-            self._answer_challenge(b"")
+    def handle_error(self, error: Exception) -> None:
+        if isinstance(error, OSError):
+            self.abort(f"connection lost: {error}")
+        else:
+            _logger.error("costage: the connection to block server %s failed", self.server.name, exc_info=error)
+            self._fail_connection(self._build_error(InternalError, f"internal error in the client: {error!r}"))
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.abort(f"connection lost: {exc or 'closed by the server'}")
-
-    def get_buffer(self, sizehint: int) -> memoryview:
+    def get_buffer(self) -> memoryview:
         if not self._remaining_length:
             return self._header_buffer[self._header_length :]
         if self._receiving is None:
             return _DISCARD_BUFFER[: self._remaining_length]
         return self._data_view[-self._remaining_length :]
 
-    def buffer_updated(self, nbytes: int) -> None:
+    def handle_data(self, length: int) -> None:
         self._silent_time = 0.0
         if not self._remaining_length:
-            self._header_length += nbytes
+            self._header_length += length
             self._parse_replies()
             return
-        self._remaining_length -= nbytes
+        self._remaining_length -= length
         self.data_received_at = self._loop.time()
         self._set_low_water_mark(self._remaining_length - (_LOW_WATER_MARGIN if self._tls_context else 0))
         if not self._remaining_length:
@@ -319,9 +291,9 @@ class BlockConnection(asyncio.BufferedProtocol):
     def _set_low_water_mark(self, byte_count: int) -> None:
         """Wake up once for the rest of a reply, and not for each of its packets."""
         byte_count = max(byte_count, 1)
-        if byte_count != self._low_water_mark and self._transport is not None and not self._transport.is_closing():
+        if byte_count != self._low_water_mark and self._transport is not None and not self._transport.is_closed:
             self._low_water_mark = byte_count
-            self._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+            self._transport.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
     def _parse_replies(self) -> None:
         """Consume the header buffer. Data that arrived with a header is copied; the rest is received in place."""
@@ -402,8 +374,7 @@ class BlockConnection(asyncio.BufferedProtocol):
             self._unsent.clear()
         elif self._unsent and self._transport is not None and self._challenge is not None:
             unsent, self._unsent = self._unsent, []
-            if not self._transport.is_closing():
-                self._transport.writelines(unsent if parts else [b"".join(unsent)])
+            self._transport.send_buffers(unsent)
 
     def _answer_challenge(self, challenge: bytes) -> None:
         self._challenge = challenge
@@ -415,6 +386,28 @@ class BlockConnection(asyncio.BufferedProtocol):
         for callback in self._open_callbacks:
             self._loop.call_soon(callback)
         self._open_callbacks.clear()
+
+    def _send_hello(self, transport: Transport) -> None:
+        # This enlarges the receive buffer at once, and unlike SO_RCVBUF leaves its automatic tuning on.
+        self._set_low_water_mark(MAX_READ_SIZE // 2)
+        self._set_low_water_mark(1)
+        parts = [encode_hello(self._client_site)]
+        if self._forwarder is not None:
+            name = self.server.name.encode()
+            parts.append(encode_authentication(self._capability, self._forwarder.name, b""))
+            parts.append(encode_request_header(Operation.FORWARD, len(name), CONNECTION_REQUEST_ID) + name)
+        transport.send_buffers(parts)
+        if self._tls_context is not None:
+            # TLS hides the proof from everyone but the server, so it needs no challenge. That saves a round trip.
+            self._answer_challenge(b"")
+
+    def _start_connect_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        def report_error(task: asyncio.Task[None]) -> None:
+            if not task.cancelled() and isinstance(error := task.exception(), Exception):
+                self.handle_error(error)
+
+        self._connect_task = self._loop.create_task(coroutine)
+        self._connect_task.add_done_callback(report_error)
 
     async def _open_socket(self, skips_direct_link: bool) -> None:
         if skips_direct_link and (forwarder := self._choose_forwarder()):
@@ -447,9 +440,13 @@ class BlockConnection(asyncio.BufferedProtocol):
 
     async def _connect_server(self, server: ServerEndpoint) -> OSError | None:
         try:
-            await self._open_transport(self, *split_address(server.address), self._tls_context)
+            self._transport = await open_transport(self, *split_address(server.address), self._tls_context)
         except OSError as error:
             return error
+        if self.error is None:
+            self._send_hello(self._transport)
+        else:
+            self._transport.close()
         return None
 
     async def _use_forwarder(self, forwarder: ServerEndpoint) -> None:
@@ -471,7 +468,7 @@ class BlockConnection(asyncio.BufferedProtocol):
             return
         self._silent_time += KEEPALIVE_INTERVAL
         if self._silent_time == _PROBE_SILENCE and self._connect_task.done() and self._choose_forwarder():
-            self._connect_task = self._loop.create_task(self._probe_link())
+            self._start_connect_task(self._probe_link())
         if self._silent_time >= SILENCE_TIMEOUT:
             self.abort(f"no reply to {len(self._pending)} requests within the timeout of {SILENCE_TIMEOUT:g} s")
         else:
@@ -489,7 +486,7 @@ class BlockConnection(asyncio.BufferedProtocol):
         self._connect_task.cancel()
         self._schedule_open_callbacks()
         if self._transport is not None:
-            self._transport.abort()
+            self._transport.close()
         for request in self._pending.values():
             self._fail_request(request)
 

@@ -4,7 +4,7 @@ import ssl
 from collections.abc import Sequence
 
 from costage.model.records import Capability
-from costage.transfer.connection import BlockConnection, ServerEndpoint, TransportOpener, open_loop_transport
+from costage.transfer.connection import BlockConnection, ServerEndpoint
 
 
 class ConnectionPool:
@@ -19,13 +19,11 @@ class ConnectionPool:
         capability: Capability,
         tls_context: ssl.SSLContext,
         forwarders: Sequence[ServerEndpoint] = (),
-        open_transport: TransportOpener = open_loop_transport,
     ) -> None:
         self.site = site
         self.capability = capability
         self._tls_context = tls_context
         self._forwarders = forwarders
-        self._open_transport = open_transport
         self._connections: dict[tuple[str, int], BlockConnection] = {}
 
     def get_connection(self, server: ServerEndpoint, stream_index: int = 0) -> BlockConnection:
@@ -39,9 +37,7 @@ class ConnectionPool:
         if connection is None or connection.error is not None or connection.is_superseded:
             tls_context = None if server.site == self.site else self._tls_context
             is_link_cut = connection is not None and connection.is_link_cut
-            connection = BlockConnection(
-                server, self.site, self.capability, tls_context, self._forwarders, is_link_cut, self._open_transport
-            )
+            connection = BlockConnection(server, self.site, self.capability, tls_context, self._forwarders, is_link_cut)
             self._connections[server.name, stream_index] = connection
         return connection
 

@@ -17,7 +17,6 @@ from costage.access.gateway.downloads import handle_get
 from costage.access.gateway.job_reads import JobReads, call_agent
 from costage.access.gateway.listener import serve_connections
 from costage.access.gateway.stage_requests import StageRequestStore
-from costage.access.gateway.tls_transport import create_tls_context
 from costage.access.gateway.uploads import handle_put
 from costage.client.client import Client
 from costage.client.reservation_monitor import ReservationMonitor
@@ -26,6 +25,7 @@ from costage.model.config import load_config
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.rpc_base import GetIdentity
 from costage.protocol.rpc_server import IDLE_CONNECTION_TIMEOUT, get_http_status
+from costage.protocol.tls_socket import create_bulk_server_context
 from costage.protocol.tokens import TokenVerifier, parse_bearer_header
 
 MAX_USER_REQUEST_COUNT = 256
@@ -151,7 +151,7 @@ async def run_service(config_path: Path, name: str) -> None:
     ]
     job_reads = JobReads(name)
     ReservationMonitor.is_gateway = True
-    context = create_tls_context(config.security_directory)
+    context = create_bulk_server_context(config.security_directory)
     expiry = asyncio.create_task(_expire_requests(store))
     try:
         create_runner = partial(_create_runner, authenticator, job_reads, routes)

@@ -14,39 +14,19 @@ import socket
 import struct
 from collections import deque
 from collections.abc import Callable, Generator
-from pathlib import Path
 
 from OpenSSL import SSL
 
-from costage.model.errors import UsageError
 from costage.model.striping.tags import Buffer
-from costage.protocol.tls import SERVICE_CERTIFICATE_FILE, SERVICE_KEY_FILE
 
 HANDSHAKE_TIMEOUT = 60.0
 """Also covers the first bytes of the first request."""
 CLOSE_TIMEOUT = 30.0
 _MAX_RECORD_SIZE = 1 << 14
 _MAX_READ_RECORD_COUNT = 64
-_TLS12_CIPHERS = b"ECDHE+AESGCM:ECDHE+CHACHA20"
-_MODE_ENABLE_PARTIAL_WRITE = 1
 _REJECTION_ALERT = re.compile("alert (unknown ca|(bad |unsupported )?certificate)")
 _TCP_INFO = struct.Struct("44xI8xI")
 """`tcpi_last_data_sent` and `tcpi_last_ack_recv`, in milliseconds. The client's FIN is its last acknowledgement."""
-
-
-def create_tls_context(security_directory: str | Path) -> SSL.Context:
-    context, path = SSL.Context(SSL.TLS_SERVER_METHOD), Path(security_directory, SERVICE_CERTIFICATE_FILE)
-    context.set_min_proto_version(SSL.TLS1_2_VERSION)
-    context.set_cipher_list(_TLS12_CIPHERS)
-    context.set_options(SSL.OP_NO_RENEGOTIATION | SSL.OP_NO_COMPRESSION)
-    # Otherwise each call would send one record.
-    context.clear_mode(_MODE_ENABLE_PARTIAL_WRITE)
-    try:
-        context.use_certificate_chain_file(path)
-        context.use_privatekey_file(Path(security_directory, SERVICE_KEY_FILE))
-    except SSL.Error as error:
-        raise UsageError(f"cannot load the service certificate {path} and its key: {error}") from None
-    return context
 
 
 class TlsTransport(asyncio.Transport):

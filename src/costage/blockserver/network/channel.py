@@ -10,22 +10,29 @@ import sys
 import termios
 from collections.abc import Callable
 
+from OpenSSL import SSL
+
+from costage.model.striping.tags import Buffer
+from costage.protocol.block import cork_socket
+from costage.protocol.tls_socket import TlsSocket
+
 _TLS_HANDSHAKE_BYTE = b"\x16"
 _RECEIVE_SIZE = 16384
+_RECEIVE_BUFFER = memoryview(bytearray(_RECEIVE_SIZE))
+"""Only the event loop's thread uses it, within one call."""
 _KEEPALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 30, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCNT: 3}
 _SO_MEMINFO = 55
 _SIOCOUTQNSD = 0x894B
 # SK_MEMINFO_WMEM_ALLOC: the bytes in the queues of the interface.
 _MEMORY_INFO = struct.Struct("=8xI")
 
-WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
-
 
 class Channel:
-    """One task receives. Senders use `socket` directly, and `wait_writable` when it would block."""
+    """One task receives. Senders use `stream` directly, and `wait_writable` when it would block."""
 
     def __init__(self, client_socket: socket.socket) -> None:
         self.socket = client_socket
+        self.stream: socket.socket | TlsSocket = client_socket
         self.is_encrypted = False
         self.received_bytes = 0
         self._descriptor = client_socket.fileno()
@@ -40,22 +47,37 @@ class Channel:
         for option, value in {socket.TCP_NODELAY: True, **_KEEPALIVE_OPTIONS}.items():
             client_socket.setsockopt(socket.IPPROTO_TCP, option, value)
 
-    async def accept_tls(self, context: ssl.SSLContext) -> None:
+    async def accept_tls(self, context: SSL.Context) -> None:
         """Complete a TLS handshake, if the client starts one."""
         await self._wait_readable()
         if self.socket.recv(1, socket.MSG_PEEK) != _TLS_HANDSHAKE_BYTE:
             return
-        self.socket = tls_socket = context.wrap_socket(self.socket, server_side=True, do_handshake_on_connect=False)
-        while not self.is_encrypted:
+        await self.start_tls(context)
+
+    async def start_tls(self, context: SSL.Context | ssl.SSLContext) -> None:
+        """Complete a TLS handshake, on the side that `context` gives a `TlsSocket`."""
+        self.stream = tls_socket = TlsSocket(self.socket, context)
+        while not tls_socket.continue_handshake():
+            await self._wait_readable()
+        self.is_encrypted = True
+
+    async def send_all(self, data: Buffer) -> None:
+        view = memoryview(data)
+        while view:
             try:
-                tls_socket.do_handshake()
-                self.is_encrypted = True
-            except ssl.SSLWantReadError:
-                await self._wait_readable()
-            except ssl.SSLWantWriteError:
-                writable = asyncio.Event()
-                self.wait_writable(writable.set)
-                await writable.wait()
+                with cork_socket(self.socket):
+                    view = view[self.stream.send(view) :]
+            except BlockingIOError:
+                is_writable = asyncio.Event()
+                self.wait_writable(is_writable.set)
+                await is_writable.wait()
+
+    async def receive_some(self, target: memoryview) -> int:
+        """Return how many bytes, one at least, have arrived in `target`. Do not mix it with the other methods."""
+        while True:
+            await self._wait_readable()
+            with contextlib.suppress(BlockingIOError):
+                return self._receive_bytes(target)
 
     async def receive(self, length: int) -> memoryview:
         if length <= len(self._buffered):
@@ -90,13 +112,8 @@ class Channel:
             self._set_low_water_mark(len(target) - (_RECEIVE_SIZE + 512) * self.is_encrypted)
             await self._wait_readable()
             self._set_low_water_mark(1)
-            # Each call has room for a whole TLS record, so OpenSSL retains no plaintext that polling would miss.
-            with contextlib.suppress(*WOULD_BLOCK):
-                while len(target) >= _RECEIVE_SIZE and (count := self.socket.recv_into(target)):
-                    self.received_bytes += count
-                    target = target[count:]
-                if target:
-                    self._fill_buffer()
+            with contextlib.suppress(BlockingIOError):
+                target = target[self._receive_bytes(target) :]
 
     def count_arrived_bytes(self) -> int:
         """Return `received_bytes` plus the bytes that wait in the kernel."""
@@ -129,17 +146,14 @@ class Channel:
             self._low_water_mark = byte_count
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
-    def _fill_buffer(self) -> None:
-        data = self.socket.recv(_RECEIVE_SIZE)
-        if not data:
+    def _receive_bytes(self, target: memoryview) -> int:
+        if not (count := self.stream.recv_into(target)):
             raise EOFError
-        if self.is_encrypted:
-            # A call returns one TLS record, which may be a single request. Cancellations must not wait for a poll each.
-            with contextlib.suppress(*WOULD_BLOCK):
-                while len(data) < _RECEIVE_SIZE and (record := self.socket.recv(_RECEIVE_SIZE)):
-                    data += record
-        self._buffered = memoryview(data)
-        self.received_bytes += len(data)
+        self.received_bytes += count
+        return count
+
+    def _fill_buffer(self) -> None:
+        self._buffered = memoryview(bytes(_RECEIVE_BUFFER[: self._receive_bytes(_RECEIVE_BUFFER)]))
 
     def _wait_readable(self) -> asyncio.Future[None]:
         # The descriptor stays registered between waits, which saves two system calls a request.
@@ -147,7 +161,17 @@ class Channel:
             self._is_polling = True
             self._loop.add_reader(self._descriptor, self._handle_readable)
         self._read_waiter = self._loop.create_future()
+        if self._has_buffered_data():
+            self._loop.call_soon(self._handle_buffered_data, self._read_waiter)
         return self._read_waiter
+
+    def _has_buffered_data(self) -> bool:
+        return isinstance(self.stream, TlsSocket) and self.stream.has_buffered_data()
+
+    def _handle_buffered_data(self, waiter: asyncio.Future[None]) -> None:
+        """Polling does not report the rest of a TLS record that OpenSSL has decrypted."""
+        if not waiter.done():
+            self._handle_readable()
 
     def _handle_readable(self) -> None:
         waiter = self._read_waiter
@@ -159,10 +183,12 @@ class Channel:
             if self._consumer is not None:
                 self._fill_buffer()
                 self._buffered = self._buffered[self._consumer(self._buffered) :]
-        except WOULD_BLOCK:
+        except BlockingIOError:
             pass
         except Exception as error:
             waiter.set_exception(error)
         else:
             if self._buffered or self._consumer is None:
                 waiter.set_result(None)
+            elif self._has_buffered_data():
+                self._loop.call_soon(self._handle_buffered_data, waiter)

@@ -7,7 +7,7 @@ import operator
 import socket
 
 from costage.blockserver.disk.driver import Disk
-from costage.blockserver.network.channel import WOULD_BLOCK, Channel
+from costage.blockserver.network.channel import Channel
 from costage.blockserver.network.dispatcher import Dispatcher
 from costage.blockserver.network.loads import Loader
 from costage.blockserver.network.reply import NotInMemoryError, ReadReply
@@ -112,7 +112,7 @@ class Outbox:
             count = reply.send_data(self._disk, self.channel, limit, *load)
             if reply.is_finished:
                 self._remove_read(reply)
-        except WOULD_BLOCK:
+        except BlockingIOError:
             self._wait_writable()
         except NotInMemoryError as error:
             self._is_loading = reply.is_started
@@ -136,8 +136,7 @@ class Outbox:
             self._remove_read(reply)
         self.loader.close()
         with contextlib.suppress(OSError):
-            # `SSLSocket.shutdown` would also switch the receiving task to the raw stream.
-            socket.socket.shutdown(self.channel.socket, socket.SHUT_RDWR)
+            self.channel.socket.shutdown(socket.SHUT_RDWR)
 
     def _resume_sending(self) -> None:
         if self._is_blocked or self._is_closed:
@@ -145,8 +144,8 @@ class Outbox:
         if self._messages and not (self._queue and self._queue[0].is_started):
             try:
                 while self._messages:
-                    del self._messages[: self.channel.socket.send(self._messages)]
-            except WOULD_BLOCK:
+                    del self._messages[: self.channel.stream.send(self._messages)]
+            except BlockingIOError:
                 self._wait_writable()
             except OSError:
                 self.close()

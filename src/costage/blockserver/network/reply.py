@@ -9,10 +9,12 @@ from costage.blockserver.network.channel import Channel
 from costage.model.errors import ProtocolError
 from costage.model.striping.geometry import PAGE_SIZE
 from costage.model.striping.tags import TAG_SIZE, TAGS_SIZE, Buffer, Extent
-from costage.protocol.block import REPLY_HEADER, STATUS_OK, BlockMissingError, PieceKey
+from costage.protocol.block import REPLY_HEADER, STATUS_OK, BlockMissingError, PieceKey, cork_socket
 
 # Only the event loop's thread uses it, within one call. Bytes that the socket refuses are read again later.
 _SEND_BUFFER = memoryview(bytearray(1 << 19))
+_CHUNK_SIZE = 1 << 17
+"""It stays in the CPU's cache between the copy and the encryption."""
 _MAX_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
 _PROBE_COST = 1 << 20
 """A further probe of the page cache takes as long as making one probe this much longer."""
@@ -40,6 +42,7 @@ class ReadReply:
     __slots__ = (
         "_block_number",
         "_header",
+        "_refused_size",
         "_segments",
         "_tags_length",
         "deadline",
@@ -70,7 +73,7 @@ class ReadReply:
         self._header = b""
         # The unsent segments, in reverse order.
         self._segments: list[BlockSegment] = []
-        self._tags_length = 0
+        self._tags_length = self._refused_size = 0
 
     @property
     def is_finished(self) -> bool:
@@ -84,7 +87,7 @@ class ReadReply:
         return list(dict.fromkeys(extent[0] for extent in self.extents)) if self.extents else [self._block_number]
 
     def send_data(self, disk: Disk, channel: Channel, limit: int, queue_delay: float, service_rate: float) -> int:
-        """Send at most about `limit` bytes and return their count, or raise one of `channel.WOULD_BLOCK`."""
+        """Send at most about `limit` bytes and return their count, or raise BlockingIOError."""
         piece = self.piece
         if piece is None:
             if (piece := disk.store.get_open_piece(self.key)) is None:
@@ -96,11 +99,14 @@ class ReadReply:
             self._header = REPLY_HEADER.pack(
                 STATUS_OK, self._tags_length, self.request_id, data_length, queue_delay, service_rate
             )
-        if channel.is_encrypted or (self.extents and None in slots.values()):
-            return self._send_copy(self._fill_buffer(piece, slots, _SEND_BUFFER[:limit]), channel)
-        if None in slots.values():
+        if channel.is_encrypted:
+            return self._send_encrypted(piece, slots, channel, limit)
+        if None not in slots.values():
+            count = channel.socket.sendmsg(self._list_buffers(piece, slots, limit))
+        elif self.extents:
+            count = channel.socket.send(self._fill_buffer(piece, slots, _SEND_BUFFER[:limit]))
+        else:
             return self._send_file(piece.descriptor, channel, limit)
-        count = channel.socket.sendmsg(self._list_buffers(piece, slots, limit))
         self._advance_position(count)
         return count
 
@@ -157,17 +163,25 @@ class ReadReply:
         self._advance_position(count)
         return count
 
-    def _send_copy(self, buffer: memoryview, channel: Channel) -> int:
-        # OpenSSL keeps a record that the socket refused, and expects the same bytes in the next call.
-        self.is_started |= channel.is_encrypted
-        count = channel.socket.send(buffer)
-        try:
-            while channel.is_encrypted and count < len(buffer):
-                count += channel.socket.send(buffer[count:])
-        except OSError:
-            pass  # The next call raises it again.
-        self._advance_position(count)
-        return count
+    def _send_encrypted(
+        self, piece: PieceFile, slots: dict[int, memoryview | None], channel: Channel, limit: int
+    ) -> int:
+        """OpenSSL expects a chunk that the socket has refused again, with the same bytes and length."""
+        sent_size = 0
+        with cork_socket(channel.socket):
+            try:
+                while self._segments and sent_size < limit:
+                    chunk = self._fill_buffer(
+                        piece, slots, _SEND_BUFFER[: self._refused_size or min(limit, _CHUNK_SIZE)]
+                    )
+                    self.is_started, self._refused_size = True, len(chunk)
+                    sent_size += channel.stream.send(chunk)
+                    self._refused_size = 0
+                    self._advance_position(len(chunk))
+            except (OSError, NotInMemoryError):
+                if not sent_size:  # Otherwise the next call raises it again.
+                    raise
+        return sent_size
 
     def _fill_buffer(self, piece: PieceFile, slots: dict[int, memoryview | None], buffer: memoryview) -> memoryview:
         end = len(self._header)

@@ -5,11 +5,12 @@ import contextlib
 import logging
 import secrets
 import socket
-import ssl
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from datetime import UTC, datetime
+
+from OpenSSL import SSL
 
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.store import PendingWrite
@@ -59,7 +60,7 @@ class ServerContext:
     site: str
     site_names: frozenset[str]
     authority: CapabilityAuthority
-    tls_context: ssl.SSLContext
+    tls_context: SSL.Context
     disk: Disk
     dispatcher: Dispatcher
     forwarder: Forwarder

@@ -5,10 +5,9 @@ import contextlib
 import ssl
 from collections.abc import Callable, Iterable
 
-from costage.blockserver.network.channel import WOULD_BLOCK, Channel
+from costage.blockserver.network.channel import Channel
 from costage.model.config import split_address
 from costage.model.errors import ProtocolError, UnavailableError
-from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.block import (
     REQUEST_HEADER,
     Operation,
@@ -17,8 +16,10 @@ from costage.protocol.block import (
     encode_hello,
 )
 from costage.transfer.detour import ServerEndpoint
+from costage.transfer.sockets import connect_socket
 
 _CONNECT_TIMEOUT = 3.0
+_BUFFER_SIZE = 1 << 18
 
 
 class Forwarder:
@@ -37,46 +38,39 @@ class Forwarder:
         addresses = {server.name: server.address for server in servers if server.site != self._site}
         if target_name not in addresses:
             raise UnavailableError(f"cannot forward to {target_name!r}: it is not a block server of another site")
-        try:
-            async with asyncio.timeout(_CONNECT_TIMEOUT):
-                address = split_address(addresses[target_name])
-                reader, writer = await asyncio.open_connection(*address, ssl=self._tls_context)
-        except OSError as error:
-            raise UnavailableError(f"cannot connect, directly or through site {self._site}: {error!r}") from None
-        configure_wide_area_socket(writer.get_extra_info("socket"))
-        # The target then charges the bytes to the link that they cross.
-        writer.write(encode_hello(self._site))
-        tasks = (
-            asyncio.create_task(_copy_requests(channel, writer)),
-            asyncio.create_task(_copy_replies(reader, channel)),
-        )
-        try:
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        finally:
-            writer.transport.abort()
-            for task in tasks:
-                task.cancel()
-            await asyncio.wait(tasks)
+        with contextlib.ExitStack() as stack:
+            try:
+                async with asyncio.timeout(_CONNECT_TIMEOUT):
+                    target = Channel(await connect_socket(*split_address(addresses[target_name])))
+                    stack.callback(target.close)
+                    configure_wide_area_socket(target.socket)
+                    await target.start_tls(self._tls_context)
+                    # The target then charges the bytes to the link that they cross.
+                    await target.send_all(encode_hello(self._site))
+            except OSError as error:
+                raise UnavailableError(f"cannot connect, directly or through site {self._site}: {error!r}") from None
+            tasks = [
+                asyncio.create_task(each) for each in (_copy_requests(channel, target), _copy_replies(target, channel))
+            ]
+            try:
+                await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                for task in tasks:
+                    task.cancel()
+                await asyncio.wait(tasks)
 
 
-async def _copy_requests(channel: Channel, writer: asyncio.StreamWriter) -> None:
+async def _copy_requests(client: Channel, target: Channel) -> None:
     with contextlib.suppress(EOFError, OSError, ProtocolError):
         # A second FORWARD ends the connection, so no client can build a loop.
-        while (header := await channel.receive(REQUEST_HEADER.size))[0] != Operation.FORWARD:
-            writer.write(header)
-            for remaining_length in range(decode_request_header(header).body_length, 0, -BLOCK_SIZE):
-                await writer.drain()
-                writer.write(await channel.receive(min(remaining_length, BLOCK_SIZE)))
-            await writer.drain()
+        while (header := await client.receive(REQUEST_HEADER.size))[0] != Operation.FORWARD:
+            await target.send_all(header)
+            for remaining_length in range(decode_request_header(header).body_length, 0, -_BUFFER_SIZE):
+                await target.send_all(await client.receive(min(remaining_length, _BUFFER_SIZE)))
 
 
-async def _copy_replies(reader: asyncio.StreamReader, channel: Channel) -> None:
-    with contextlib.suppress(OSError):
-        while data := memoryview(await reader.read(BLOCK_SIZE)):
-            while data:
-                try:
-                    data = data[channel.socket.send(data) :]
-                except WOULD_BLOCK:
-                    is_writable = asyncio.Event()
-                    channel.wait_writable(is_writable.set)
-                    await is_writable.wait()
+async def _copy_replies(target: Channel, client: Channel) -> None:
+    buffer = memoryview(bytearray(_BUFFER_SIZE))
+    with contextlib.suppress(EOFError, OSError):
+        while True:
+            await client.send_all(buffer[: await target.receive_some(buffer)])

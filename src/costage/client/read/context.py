@@ -112,6 +112,8 @@ class ReadCall:
 
     def _check_progress(self, now: float, wait_time: float) -> None:
         file = self.file
+        if file.is_located and file.source.internal_error:
+            self.raise_failure(file.source.internal_error)
         if (error := file.error) and file.is_located and now - file.source.blocked_at < 2 * _POLL_INTERVAL:
             self.raise_failure(error)
         if wait_time >= self.timeout:

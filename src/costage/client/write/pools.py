@@ -7,7 +7,6 @@ from collections.abc import Hashable
 from costage.client.session import Session
 from costage.model.records import Capability
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.write.transport import open_threaded_transport
 from costage.transfer.write.writer import ReplicaWriter, StragglerSet
 
 MAX_IDLE_POOL_COUNT = 8
@@ -16,9 +15,7 @@ MAX_IDLE_POOL_COUNT = 8
 
 class WritePool(ConnectionPool):
     def __init__(self, session: Session, capability: Capability) -> None:
-        super().__init__(
-            session.site or "", capability, session.get_ssl_context(), session.config.servers, open_threaded_transport
-        )
+        super().__init__(session.site or "", capability, session.get_ssl_context(), session.config.servers)
         self.writers: set[ReplicaWriter] = set()
         self._stragglers = StragglerSet()
 

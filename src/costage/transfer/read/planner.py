@@ -8,7 +8,7 @@ import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
-from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, IntegrityError
+from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, IntegrityError, InternalError
 from costage.model.striping.geometry import get_block_extent
 from costage.model.striping.tags import TAG_SIZE, Buffer, count_pages
 from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, BlockMissingError, DiskError
@@ -143,6 +143,8 @@ class ReadPlanner:
         was_usable = request.health.error is None
         if not isinstance(request, Ping):
             self._detach_request(request)
+            if isinstance(error, InternalError):
+                request.read.file.internal_error = error
         if not isinstance(error, _BLOCK_ERRORS):
             self._stalls.record_failure(now, request, error)
         else:
@@ -354,6 +356,7 @@ class ReadPlanner:
 
     def _receive_parts(self, now: float, fetch: Fetch, data: Buffer, tags: bytes) -> None:
         self._detach_request(fetch)
+        fetch.read.file.internal_error = None
         data_end = tags_end = 0
         corrupt_parts = []
         if fetch.extent_count:

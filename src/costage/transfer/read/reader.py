@@ -105,6 +105,8 @@ class BlockReader:
                     blocks[part.block_number] = TaggedBlock(part.block_number, part.data, part.tags)
                 yield blocks.pop(number)
         except TimeoutError:
+            if file.internal_error:
+                raise file.internal_error from None
             causes = self.planner.describe_delay(file)
             raise UnavailableError(f"no block of content {file.content_id:016x} in {timeout:g} s: {causes}") from None
         finally:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
-from costage.model.errors import CostageError
+from costage.model.errors import CostageError, InternalError
 from costage.model.striping.geometry import MAX_DATA_COUNT, MAX_RUN_LENGTH, Layout, get_block_size
 from costage.transfer.connection import ServerEndpoint
 
@@ -43,6 +43,8 @@ class SourceFile:
     """Called when a failure suggests that the location or the capability is stale."""
     blocked_at: float = -math.inf
     """When a part last had no route at all."""
+    internal_error: InternalError | None = None
+    """Set until the next part arrives. The owner raises it instead of waiting for a retry."""
     block_failures: dict[tuple[str, int], BlockFailure] = field(default_factory=dict)
     """By server name and block number."""
 

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, 
 from typing import Any, Self
 from weakref import WeakKeyDictionary
 
-from costage.model.errors import CostageError, UnavailableError
+from costage.model.errors import CostageError, InternalError, UnavailableError
 from costage.model.striping.codes import compute_parities
 from costage.model.striping.geometry import BLOCK_SIZE, Layout, get_block_size
 from costage.model.striping.tags import TaggedBlock
@@ -168,6 +168,9 @@ class ReplicaWriter:
         return all(len(group & servers) <= self._layout.parity_count for group in self._server_groups)
 
     def _raise_if_unsealable(self) -> None:
+        for error in self.errors.values():
+            if isinstance(error, InternalError):
+                raise error
         if self.errors and not self._is_readable_without(set(self.errors)):
             causes = "; ".join(str(error) for error in list(self.errors.values())[:4])
             raise UnavailableError(

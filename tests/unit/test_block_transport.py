@@ -3,10 +3,12 @@ import threading
 
 import pytest
 
+from costage.model.errors import InternalError
 from costage.protocol import tls
 from costage.protocol.block import ConnectionFailedError, PieceKey
+from costage.transfer import transport
+from costage.transfer.connection import BlockConnection
 from costage.transfer.pool import ConnectionPool
-from costage.transfer.write import transport
 from tests.block_servers import BlockServers, create_block, read_block, write_piece
 
 KEY = PieceKey(1, 1)
@@ -18,8 +20,8 @@ async def cluster(tmp_path, request, monkeypatch):
     monkeypatch.setattr(transport, "_IDLE_TIMEOUT", 0.05)
     async with BlockServers(tmp_path) as cluster:
         context = tls.create_client_context(cluster.security_directory)
-        pool = ConnectionPool(request.param, cluster.pool.capability, context, (), transport.open_threaded_transport)
-        cluster.threaded_pool, cluster.connection = pool, pool.get_connection(cluster.start_server("a"))
+        pool = ConnectionPool(request.param, cluster.pool.capability, context)
+        cluster.client_pool, cluster.connection = pool, pool.get_connection(cluster.start_server("a"))
         yield cluster
         pool.close()
 
@@ -46,7 +48,7 @@ async def test_abort_ends_a_thread_that_waits_for_a_full_socket_and_closes_it(cl
     with pytest.raises(ConnectionFailedError, match="closed by the client"):
         await write
     await wait_for_senders()
-    assert cluster.connection._transport.get_extra_info("socket").fileno() == -1
+    assert cluster.connection._transport.socket.fileno() == -1
 
 
 async def test_stopped_server_fails_open_and_new_connections(cluster):
@@ -55,4 +57,17 @@ async def test_stopped_server_fails_open_and_new_connections(cluster):
     with pytest.raises(ConnectionFailedError, match="connection lost"):
         await write_piece(cluster.connection, KEY, BLOCKS)
     with pytest.raises(ConnectionFailedError, match="cannot connect"):
-        await write_piece(cluster.threaded_pool.get_connection(cluster.servers["a"]), KEY, BLOCKS)
+        await write_piece(cluster.client_pool.get_connection(cluster.servers["a"]), KEY, BLOCKS)
+
+
+@pytest.mark.parametrize("name", ["__init__", "_send_views", "_receive_data"])
+async def test_programming_error_is_not_reported_as_a_lost_connection(cluster, monkeypatch, name):
+    def raise_error(*_):
+        raise AttributeError("module 'socket' has no attribute 'OPTION'")
+
+    if name == "_receive_data":
+        monkeypatch.setattr(BlockConnection, "handle_data", raise_error)
+    else:
+        monkeypatch.setattr(transport.Transport, name, raise_error)
+    with pytest.raises(InternalError, match="AttributeError"):
+        await write_piece(cluster.connection, KEY, BLOCKS)
