@@ -75,6 +75,8 @@ class BrokerContext:
         self.output_scan_cursors: dict[int, str] = {}
         """By the id of a requeued job, the last path that was searched for the files of earlier attempts."""
         self.changes: list[Change] = []
+        self.sent_sequence = 0
+        """That of the latest delta whose commit has started."""
         self.record_output_deletion: Callable[[Output, str], None] = lambda output, cause: None
         self.is_tick_overdue: Callable[[], bool] = lambda: False
         """Whether the present tick has used up its CPU time. A simulation has no such clock, and counts work only."""
@@ -95,6 +97,11 @@ class BrokerContext:
         job, entries = self.environment_cipher.detach_environment(job)
         self.unsaved_environments |= entries
         return job
+
+    @property
+    def next_sequence(self) -> int:
+        """That of the delta that will contain a change applied now. An earlier one may be in flight."""
+        return max(self.state.sequence, self.sent_sequence) + 1
 
     def take_environments(self) -> dict[bytes, bytes]:
         entries, self.unsaved_environments = self.unsaved_environments, {}

@@ -39,6 +39,8 @@ IDLE_COMMIT_INTERVAL = 10.0
 MAX_POLL_TIMEOUT = 60.0
 MAX_BATCH_SIZE = MAX_DELTA_SIZE // 8
 """Further requests wait for the next delta, so that it takes one transaction."""
+MAX_OVERLAP_TIME = REPORT_INTERVAL
+"""Agents wait for a commit before their next report, so a tick later in a commit would count that as their silence."""
 _MIN_COMMIT_TIME = 10.0
 """A delta that misses the deadline of one of its requests ends the term, so a later request must be sent again."""
 
@@ -166,7 +168,7 @@ class CoreRunner:
             self._rest_after_step(started_at)
             if len(self.core.context.changes) > change_count:
                 self._commit_deadline = min(self._commit_deadline, started_at + remaining_time)
-                self._batch_size += len(msgspec.msgpack.encode(self.core.context.changes[change_count:]))
+            self._add_batch_size(change_count)
             if self.core.context.changes:
                 self._has_changes.set()
 
@@ -184,7 +186,7 @@ class CoreRunner:
         try:
             # The first round should see the reports and submissions that waited for this broker.
             await asyncio.sleep(SLICE_INTERVAL)
-            while not self._is_stopping or self.core.context.changes:
+            while not self._is_stopping or self.core.context.changes or self._failure:
                 if self._failure:
                     raise self._failure
                 self._has_changes.clear()
@@ -195,8 +197,13 @@ class CoreRunner:
                 deadline, self._commit_deadline, self._batch_size = self._commit_deadline, math.inf, 0
                 if (changes := self.core.take_changes()) or now - self.follower.state.time > IDLE_COMMIT_INTERVAL:
                     self._started_count += 1
+                    self.core.context.sent_sequence = self.follower.state.sequence + 1
                     audit_entries = self._audit_log.take_entries()
-                    await commit_changes(changes, now, deadline)
+                    planning = asyncio.create_task(self._plan_during_commit())
+                    try:
+                        await commit_changes(changes, now, deadline)
+                    finally:
+                        planning.cancel()
                     write_entries(audit_entries)
                     self._committed_count += 1
                     self._notify_waiters(change.job_id for change in changes if isinstance(change, JobStatus))
@@ -207,6 +214,25 @@ class CoreRunner:
         finally:
             self._is_stopping = self._is_stopped = True
             self._notify_waiters(list(self._job_events))
+
+    async def _plan_during_commit(self) -> None:
+        """The changes of these ticks go into the next delta, as those of requests do."""
+        end_time, context = time.monotonic() + MAX_OVERLAP_TIME, self.core.context
+        while True:
+            await asyncio.sleep(SLICE_INTERVAL)
+            if time.monotonic() > end_time or self._batch_size > MAX_BATCH_SIZE or self._is_stopping:
+                return
+            if self.core.scheduler.is_planning:
+                change_count = len(context.changes)
+                try:
+                    self._tick_core()
+                except Exception as error:
+                    self._failure, self._is_stopping = error, True
+                self._add_batch_size(change_count)
+
+    def _add_batch_size(self, first_change_index: int) -> None:
+        if changes := self.core.context.changes[first_change_index:]:
+            self._batch_size += len(msgspec.msgpack.encode(changes))
 
     def _tick_core(self) -> None:
         started_at = time.monotonic()

@@ -39,7 +39,7 @@ class DrainMonitor:
         self._layouts = layouts
         self._restripes = restripes
         self._changed_at = context.started_at
-        self._changed_sequence = context.state.sequence
+        self._changed_sequence = context.next_sequence
         self._seals: dict[str, tuple[float, int]] = {}
         """By site, the time and sequence of the latest seal of a replica that may have blocks on a draining server."""
         context.state.observers.append(self._observe_change)
@@ -57,7 +57,7 @@ class DrainMonitor:
             )
         ):
             sealed_at = max(context.agent_report_times.values(), default=context.started_at)
-            self._seals[new.site] = sealed_at, context.state.sequence
+            self._seals[new.site] = sealed_at, context.next_sequence
 
     def set_draining(self, now: float, identity: Identity, request: SetDraining) -> list[str]:
         identity.require_admin()
@@ -68,7 +68,7 @@ class DrainMonitor:
         for name in request.servers:
             if servers[name].is_draining != request.is_draining or servers[name].may_be_resumed:
                 self._context.apply(replace(servers[name], is_draining=request.is_draining, may_be_resumed=False))
-                self._changed_at, self._changed_sequence = now, self._context.state.sequence
+                self._changed_at, self._changed_sequence = now, self._context.next_sequence
         return self.continue_drain(now, identity, ContinueDrain(request.servers)) if request.is_draining else []
 
     def continue_drain(self, now: float, identity: Identity, request: ContinueDrain) -> list[str]:
@@ -87,10 +87,10 @@ class DrainMonitor:
         if not context.is_site_reachable(now, site):
             return [f"the agent of {site} is unreachable"]
         report = context.agent_reports[site]
-        if now - self._changed_at < SILENCE_TIMEOUT or report.sequence <= self._changed_sequence:
+        if now - self._changed_at < SILENCE_TIMEOUT or report.sequence < self._changed_sequence:
             return [f"the agent of {site} has not yet reported on the new layouts"]
-        sealed_at, sequence = self._seals.get(site, (0.0, -1))
-        if report.sequence <= sequence:
+        sealed_at, sequence = self._seals.get(site, (0.0, 0))
+        if report.sequence < sequence:
             sealed_at, self._seals[site] = now, (now, sequence)
         if now - sealed_at < _INSPECTION_TIMEOUT:
             return [f"the agent of {site} has not yet inspected the newest replicas"]

@@ -196,7 +196,7 @@ class LayoutManager:
                 moved, is_urgent = replace(layout, rows=rows), source.name in context.servers.retired
                 if rows != layout.rows and (is_urgent or self._has_space_for_move(now, layout, moved)):
                     context.apply(moved)
-                    has_moved, self._moved_sequences[source.site] = True, context.state.sequence + 1
+                    has_moved, self._moved_sequences[source.site] = True, context.next_sequence
                     self.moved_generations[source.site] = context.state.next_generation
         return has_moved
 

@@ -52,7 +52,7 @@ class ReplicaTracker:
             and old.is_damaged
             and new.state is ReplicaState.SEALED
         ):
-            self._repair_sequences[new.site][new.file_id] = self._context.state.sequence + 1
+            self._repair_sequences[new.site][new.file_id] = self._context.next_sequence
         if not isinstance(new, Server):
             return
         if new.state is ServerState.LOST:
