@@ -268,12 +268,10 @@ def test_concurrent_appends_of_tasks_through_one_mount_are_all_kept(testbed, tmp
 @pytest.mark.parametrize(
     ("command", "failing_index", "expected_run_count"),
     [
-        ("echo {index} >> rows", 0, 4),
-        ("echo {index} >> rows", 1, 4),
         ("mkdir -p 2024; echo {index} > 2024/part-$$", 1, 3),
         ("mkdir -p 1; echo {index} > 1/part-$$", 1, 3),
     ],
-    ids=["first append", "last append", "year", "other index"],
+    ids=["year", "other index"],
 )
 def test_each_task_counts_once_after_a_retry(testbed, tmp_path, command, failing_index, expected_run_count):
     def run_job():
@@ -581,7 +579,7 @@ def test_refused_update_fails_its_job_unless_the_program_only_reads(testbed, tmp
     [
         ("md5sum {file} > sum", "output_failed"),
         ("md5sum {file} > new; mv new sum", "output_failed"),
-        ("echo >> log; wc -c < {file} > size", "output_failed"),
+        ("echo >> log; wc -c < {file} > size", ""),
         (f"{SEND_HTTP} PUT $COSTAGE_OUTPUT_DIRECTORY/name {{file}}", "output_failed"),
         ("echo > new; md5sum {file} | tee -a sums > new; mv new $(basename {file}); test -e cuts || echo > cuts", ""),
     ],
@@ -602,31 +600,6 @@ def test_put_to_a_name_in_use_fails_the_job_unless_its_data_is_saved(testbed, tm
     script = f"echo {{index}} | costage put {source} /outputs/demo/$COSTAGE_JOB_ID/result || true"
     status = testbed.run_function("east", lambda: submit_command(script, tmp_path).wait(TIMEOUT))
     assert status.reason_code == expected_code, status.reason
-
-
-@pytest.mark.parametrize(
-    ("script", "expected"),
-    [
-        (f"{APPEND_ROW} $directory/rows", ("failed", b"1")),
-        ("touch rows; printf 1 2> errors >> rows", ("failed", b"1")),
-        ("touch rows; printf $(( $(wc -c < rows) + 1 )) >> rows", ("completed", b"12")),
-        ("row=1; test ! -e marker || row=2; printf $row >> rows; touch marker", ("completed", b"12")),
-        ("flock lock sh -c 'printf 1 >> rows'", ("failed", b"1")),
-        ("flock rows sh -c 'printf $(( $(cat rows) + 1 )) >> rows'", ("completed", b"12")),
-    ],
-    ids=["library", "mount", "checkpoint", "marker", "lock", "locked checkpoint"],
-)
-def test_rerun_task_appends_to_its_own_file_only_if_it_uses_a_checkpoint(testbed, tmp_path, script, expected):
-    def run_job():
-        prefix = ": {files}; directory=/outputs/demo/own-$COSTAGE_JOB_ID; mkdir -p $COSTAGE_MOUNT$directory"
-        command = f"{prefix}; cd $COSTAGE_MOUNT$directory; {script}; test -e $shared/repaired"
-        job = submit_command(command, tmp_path, workers=1)
-        assert job.wait(TIMEOUT).reason_code == "worker_failed"
-        (tmp_path / "repaired").touch()
-        status = job.retry().wait(TIMEOUT)
-        assert (status.state, costage.open(f"/outputs/demo/own-{job.id}/rows").read()) == expected, status.reason
-
-    testbed.run_function("east", run_job)
 
 
 @pytest.mark.parametrize(

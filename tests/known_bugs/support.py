@@ -1,7 +1,5 @@
 """Expected failures that a broken set-up cannot satisfy, and the clients that their tests share."""
 
-import sys
-
 import pytest
 
 import costage
@@ -46,24 +44,6 @@ def wait_for_job(testbed, job_id):
 
 def run_script(testbed, script, directory, **options):
     return wait_for_job(testbed, submit_script(testbed, script, directory, **options))
-
-
-def build_append_command(directory):
-    """Return a command that appends the task's index to each output that follows it as an argument."""
-    (directory / "append.py").write_text(
-        "import sys, costage\n"
-        "for path in sys.argv[2:]:\n"
-        "    with costage.open(path, 'ab') as file:\n"
-        "        file.write(sys.argv[1].encode())\n"
-    )
-    return f"{sys.executable} append.py {{index}}"
-
-
-def check_retried_appends(testbed, job_id, path):
-    """Retry the job. If it completes, `path` must have one append of each of its two tasks."""
-    run_costage(testbed, "retry", job_id)
-    status, (content, _) = wait_for_job(testbed, job_id), read_output(testbed, path)
-    check_promise(status.state != "completed" or content in (b"01", b"10"), f"completed with the rows {content!r}")
 
 
 def save_output(testbed, path, data):

@@ -8,25 +8,16 @@ from msgspec.structs import replace
 
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import build_model_config
-from costage.model.errors import QuotaExceededError, TaskOverwriteError
+from costage.model.errors import QuotaExceededError
 from costage.model.identity import Identity
-from costage.model.jobs import JobSpec, JobState
+from costage.model.jobs import JobSpec
 from costage.model.records import UserPolicy
 from costage.protocol.admin_api import SetUserPolicy
-from costage.protocol.job_api import RetryJob
 from costage.protocol.upload_api import ReserveUpload, UploadSpec
 from costage.testbed import Server, Site, Tape, Topology
 from tests.known_bugs.support import check_promise, mark_known_bug, read_output
 from tests.unit.scheduler.conftest import FILE_SIZE, CheckedModel
 from tests.unit.scheduler.test_retained_files import SITES
-from tests.unit.scheduler.test_task_outputs import (
-    USER,
-    Attempt,
-    append_as_tasks,
-    append_to_output,
-    call_as_user,
-    restore_job,
-)
 
 
 @mark_known_bug("K52")
@@ -108,78 +99,3 @@ def test_other_users_take_no_reserved_output_space(site_count, quota):
         count_accepted_uploads(Identity(user))
     upload_count = count_accepted_uploads(Identity("demo", job_id=job_id))
     check_promise(upload_count >= 8, f"{upload_count} of the 8 uploads within the reservation were accepted")
-
-
-@mark_known_bug("R20-2")
-def test_task_does_not_extend_a_checkpoint_after_a_restore_has_undone_its_exclusion():
-    files = [File(f"/data/a/{index}", FILE_SIZE, "a", index) for index in range(4)]
-    model = CheckedModel(build_model_config(Topology(sites=SITES)), files)
-    model.submit("/data/a", worker_count=2, runtime=1000)
-    attempt = Attempt(model)
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
-    saved_records = model.state.jobs[1], model.state.job_statuses[1]
-    model.call(RetryJob("1", exclude=("/data/a/3",)), USER)
-    (attempt := Attempt(model)).save_file("rows", task_index=1)
-    reduced_file_ids = model.state.jobs[1].file_ids
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
-    restore_job(model, *saved_records)
-    model.call(RetryJob("1"), USER)
-    attempt = Attempt(model)
-    try:
-        append_to_output(attempt, "rows", 1)
-    except TaskOverwriteError:
-        return
-    check_promise(model.state.jobs[1].file_ids == reduced_file_ids, "the task extended a checkpoint of other inputs")
-
-
-@mark_known_bug("R18-7")
-def test_retry_of_a_completed_job_after_a_restore_extends_the_copy_that_it_has_asked_for():
-    files = [File(f"/data/a/{index}", FILE_SIZE, "a", index) for index in range(2)]
-    model = CheckedModel(build_model_config(Topology(sites=SITES)), files)
-    model.submit("/data/a", worker_count=2, runtime=1000)
-    attempt = Attempt(model)
-    saved_status = replace(model.state.job_statuses[1], state=JobState.FAILED, ended_at=model.now)
-    call_as_user(attempt).save_file("rows")
-    append_to_output(attempt, "rows", 0)
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.COMPLETED)
-    restore_job(model, saved_status)
-    model.call(RetryJob("1"), USER)
-    assert "replace it with a copy" in model.wait_for_state(1, "failed").reason
-    call_as_user(attempt).save_file("rows", overwrite=True)
-    model.call(RetryJob("1"), USER)
-    attempt = Attempt(model)
-    try:
-        assert append_to_output(attempt, "rows", 0).size == 200
-    except TaskOverwriteError as error:
-        check_promise(False, str(error))
-
-
-@mark_known_bug("R18-8")
-def test_retry_moves_a_file_aside_that_a_user_has_updated_under_an_earlier_release():
-    files = [File(f"/data/a/{index}", FILE_SIZE, "a", index) for index in range(2)]
-    model = CheckedModel(build_model_config(Topology(sites=SITES)), files)
-    model.submit("/data/a", worker_count=2, runtime=1000)
-    append_as_tasks(attempt := Attempt(model), "1/1/rows", 1)
-    append_as_tasks(call_as_user(attempt), "1/1/rows", None)
-    (output,) = model.state.outputs.values()
-    model.core.context.apply(replace(output, task_runs=(), inherited_results=()))
-    attempt.retry_tasks(1)
-    check_promise(output.path not in model.state.outputs, "the failed run's rows stay in the result")
-
-
-@mark_known_bug("T15-1")
-def test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer():
-    files = [File(f"/data/a/{index}", FILE_SIZE, "a", index) for index in range(2)]
-    model = CheckedModel(build_model_config(Topology(sites=SITES)), files)
-    model.submit("/data/a", worker_count=2, runtime=1000)
-    append_as_tasks(attempt := Attempt(model), "rows", None)
-    append_as_tasks(call_as_user(attempt), "rows", None)
-    attempt = attempt.retry_tasks(1)
-    try:
-        append_as_tasks(attempt, "rows", 1)
-    except TaskOverwriteError:
-        return
-    check_promise(False, "the rerun has appended its rows again")

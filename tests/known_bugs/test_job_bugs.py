@@ -7,9 +7,7 @@ import pytest
 from tests.known_bugs.support import (
     DATASET,
     archive_dataset,
-    build_append_command,
     check_promise,
-    check_retried_appends,
     mark_known_bug,
     read_output,
     run_costage,
@@ -22,28 +20,6 @@ from tests.known_bugs.support import (
 @pytest.fixture(scope="module", autouse=True)
 def dataset(testbed):
     archive_dataset(testbed)
-
-
-@mark_known_bug("R2-4")
-def test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads(testbed, tmp_path):
-    script = f"costage cat /outputs/demo/own || true; {build_append_command(tmp_path)} /outputs/demo/own"
-    script += "; test -e repaired"
-    job_id = run_script(testbed, script, tmp_path).id
-    (tmp_path / "repaired").touch()
-    run_costage(testbed, "retry", job_id)
-    status, (content, _) = wait_for_job(testbed, job_id), read_output(testbed, "/outputs/demo/own")
-    check_promise(status.state != "completed" or content == b"0", f"completed with the rows {content!r}")
-
-
-@mark_known_bug("T13-4")
-def test_retry_keeps_the_shared_rows_of_tasks_that_resume_from_checkpoints(testbed, tmp_path):
-    path, checkpoint_path = "/outputs/demo/resumed/rows", "/outputs/demo/resumed/checkpoint-{index}"
-    script = f"if ! costage cat {checkpoint_path}; then {build_append_command(tmp_path)} {path}"
-    script += f"; echo | costage put - {checkpoint_path}; fi; test {{index}} = 0 -o -e repaired"
-    status = run_script(testbed, script, tmp_path, files_per_task=1)
-    assert (status.state, sorted(read_output(testbed, path)[0])) == ("failed", list(b"01"))
-    (tmp_path / "repaired").touch()
-    check_retried_appends(testbed, status.id, path)
 
 
 @mark_known_bug("R18-5")
@@ -81,16 +57,6 @@ def test_python_import_does_not_block_a_named_checkpoint(testbed, tmp_path):
     assert run_script(testbed, "echo | costage put - /outputs/demo/state; false", tmp_path).state == "failed"
     script = f": {{files}}; cd $COSTAGE_MOUNT/outputs/demo; {sys.executable} -c 'import json; open(\"state\")'"
     status = run_script(testbed, script, tmp_path)
-    check_promise(status.state == "completed", status.reason)
-
-
-@mark_known_bug("R8-9")
-def test_task_resumes_from_the_size_of_its_output(testbed, tmp_path):
-    script = ": {files}; path=$COSTAGE_MOUNT/outputs/demo/sized; echo $(stat -c %s $path) >> $path; test -e repaired"
-    job_id = run_script(testbed, script, tmp_path).id
-    (tmp_path / "repaired").touch()
-    run_costage(testbed, "retry", job_id)
-    status = wait_for_job(testbed, job_id)
     check_promise(status.state == "completed", status.reason)
 
 

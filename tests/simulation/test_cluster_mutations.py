@@ -205,7 +205,7 @@ MUTATIONS = {
     ),
     "leaked booking": ("slow_server", wrap_method(BrokerContext, "remove_record", keep_plans)),
     "false success": ("crash", wrap_method(JobTracker, "handle_exit", report_success)),
-    "wrong result": ("empty_disk", set_constant("costage.broker.tasks.select_superseded_outputs", lambda *_: [])),
+    "wrong result": ("empty_disk", set_constant("costage.broker.tasks.select_rerun_outputs", lambda *_: [])),
     "unfinished job": ("slow_server", change_requests(AgentReport, jobs=())),
     # Promise 4
     "repeated recall": (

@@ -50,7 +50,7 @@ from costage.protocol.user_api import (
     describe_lost_output,
 )
 from costage.store.follower import StateFollower
-from costage.store.job_outputs import find_checkpoint_task, require_unchanged_inputs
+from costage.store.job_outputs import require_unchanged_inputs
 
 PEER_TIMEOUT = 1.5
 """For etcd and the broker; below the time after which a client turns to another agent."""
@@ -313,7 +313,6 @@ class LookupService:
             is_complete=not output or output.is_complete or output.file_id != file.file_id,
             is_reserved=is_reserved,
             is_provisional=usable[:1] != replicas[:1],
-            checkpoint_task=find_checkpoint_task(self._state, output) if output else None,
         )
         # A job's inputs cannot be replaced or removed.
         if is_output_path(file.path) and not is_reserved:

@@ -11,7 +11,6 @@ from costage.broker.context import Handlers
 from costage.broker.file_locks import FileLocks
 from costage.broker.indexes import StateIndexes
 from costage.broker.job_progress import JobProgressViews
-from costage.broker.jobs.reasons import Reason
 from costage.broker.overview import OverviewBuilder
 from costage.broker.request_guard import RequestGuard
 from costage.broker.scheduler import Scheduler
@@ -88,7 +87,7 @@ class BrokerCore:
         self._deputies = DeputyTable(context)
         names = OutputNames(context, self._fail_former_reader)
         self._uploads = UploadManager(context, names, content_key)
-        self._tasks = TaskOutputs(context, names, self._uploads, self._fail_writer)
+        self._tasks = TaskOutputs(context, names, self._uploads)
         self.scheduler = Scheduler(indexes, now)
         self._drains = DrainMonitor(context, self._layouts, self._restripes, self.scheduler.best_effort.copy_replicas)
         self._overview = OverviewBuilder(indexes, self._repairer, self.scheduler.find_needed_files)
@@ -120,9 +119,6 @@ class BrokerCore:
 
     def _fail_former_reader(self, job_id: int, reason: str) -> None:
         self.scheduler.abandon_inputs(self._now, {job_id: reason}, set())
-
-    def _fail_writer(self, job_id: int, reason: str) -> None:
-        self.scheduler.fail_job(self._now, job_id, Reason("output_failed", reason))
 
     def receive_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
         """Handle a request from the network, which may be a late or a repeated copy."""

@@ -1,13 +1,11 @@
 """Makes each task count once: publishes its outputs as it finishes, and moves those of unfinished attempts aside."""
 
 import itertools
-from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
-from costage.broker.storage.outputs import OutputNames
-from costage.broker.storage.shared_files import plan_append_undo, select_updated_outputs
+from costage.broker.storage.outputs import OutputNames, has_equal_bytes
 from costage.broker.storage.uploads import UploadManager
 from costage.model.errors import AccessDeniedError, ConflictError, UnavailableError, UsageError
 from costage.model.identity import Identity
@@ -25,18 +23,15 @@ from costage.model.tasks import (
 )
 from costage.protocol.service_api import JobReport
 from costage.protocol.upload_api import FinishTask
-from costage.store.output_names import select_superseded_outputs
+from costage.store.output_names import select_rerun_outputs
 
 _SCAN_BATCH_SIZE = 1000
 """The output names that one tick examines."""
 
 
 class TaskOutputs:
-    def __init__(
-        self, context: BrokerContext, names: OutputNames, uploads: UploadManager, fail_job: Callable[[int, str], None]
-    ) -> None:
+    def __init__(self, context: BrokerContext, names: OutputNames, uploads: UploadManager) -> None:
         self._context = context
-        self._fail_job = fail_job
         self._names = names
         self._uploads = uploads
         self.handlers: Handlers = {FinishTask: self._finish_task}
@@ -69,12 +64,16 @@ class TaskOutputs:
         # Without other files in the directory, the check of one name covers the ancestors of all.
         checked_paths = paths if context.namespace.is_directory(directory) else paths[:1]
         replaced = [output for path in checked_paths if (output := self._names.check_name(identity, path, True))]
+        outputs_by_path = {output.path: replace(output, task_index=index, renamed_at=now) for output in outputs}
         for output in replaced:
-            self._names.check_task_overwrite(identity, index, output)
+            if has_equal_bytes(output, new_output := outputs_by_path[output.path]):
+                outputs_by_path[output.path] = self._names.share_equal_output(identity, new_output, output)
+            else:
+                self._names.check_task_overwrite(identity, index, output)
         for output in replaced:
             self._names.move_aside(now, output, job.job_id)
-        for output in outputs:
-            self._uploads.publish_output(replace(output, task_index=index, renamed_at=now))
+        for output in outputs_by_path.values():
+            self._uploads.publish_output(output)
         context.apply(add_finished_tasks(status, [index]))
 
     def handle_tick(self, now: float) -> None:
@@ -86,27 +85,18 @@ class TaskOutputs:
             job = context.state.jobs[job_id]
             directory = get_job_output_directory(job.user, job_id)
             try:
-                for path in (directory, *(context.state.job_statuses[job_id].appended_paths or ())):
-                    context.namespace.pending_names.check_tree(path)
+                context.namespace.pending_names.check_tree(directory)
             except UnavailableError:
                 continue  # The recovery search may yet add a file of an earlier attempt.
             outputs = list(itertools.islice(context.namespace.iterate_outputs(directory, cursor), remaining_count))
-            superseded_outputs = select_superseded_outputs(context.state, job_id, outputs)
-            superseded_outputs += select_updated_outputs(job, context.state.job_statuses[job_id], outputs)
-            self._names.move_superseded_outputs(now, superseded_outputs, job_id)
+            status = context.state.job_statuses[job_id]
+            earlier_outputs = [each for each in outputs if each.job_id != job_id or each.attempt < status.attempt]
+            self._names.move_superseded_outputs(now, select_rerun_outputs(job, status, earlier_outputs), job_id)
             if len(outputs) < remaining_count:
-                self._undo_appends(now, job_id)
                 del cursors[job_id]
             else:
                 cursors[job_id] = outputs[-1].path
             remaining_count -= len(outputs) + 1
-
-    def _undo_appends(self, now: float, job_id: int) -> None:
-        outputs, reason = plan_append_undo(self._context, job_id)
-        if reason:
-            self._fail_job(job_id, reason)
-        else:
-            self._names.move_superseded_outputs(now, outputs, job_id)
 
 
 def merge_task_results(job: Job, status: JobStatus, report: JobReport) -> JobStatus:

@@ -30,7 +30,7 @@ from costage.model.errors import (
 )
 from costage.model.imports import deferred_import_lock
 from costage.protocol.conditions import Revision
-from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, record_incident
+from costage.protocol.incidents import record_incident
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
 from costage.protocol.token_discovery import discover_token, parse_run_index, split_task_token, validate_token_syntax
@@ -165,11 +165,9 @@ class Session:
                     causes = "; ".join(failures.values())
                     raise UnavailableError(f"no agent completed {type(request).__name__} in {timeout:.3g} s: {causes}")
                 try:
-                    reply = self._call_conditionally(
+                    return self._call_conditionally(
                         address, request, min(attempt_timeout * round_number, remaining_time)
                     )
-                    self._record_checkpoint_use(request, reply)
-                    return reply
                 except TaskOverwriteError as error:
                     self.fail_task(str(error))
                     raise
@@ -188,13 +186,6 @@ class Session:
         except REFUSAL_ERRORS as error:
             self.fail_task(str(error))
             raise
-
-    def _record_checkpoint_use(self, request: Request[ReplyT], reply: ReplyT) -> None:
-        if self.job_id is not None and INCIDENT_FILE_VARIABLE in os.environ:
-            with deferred_import_lock:
-                from costage.protocol.checkpoints import record_reply
-
-            record_reply(request, reply, self.job_id, self.get_task_index())
 
     def fail_task(self, message: str) -> None:
         """ROOT continues after a failed `unlink`, and `curl` exits with 0 after an error status."""

@@ -17,6 +17,8 @@ STOP_CODES = (OVERRUN_CODE, CACHE_CODE)
 STARVATION_CODE = "starved"
 TASKS_LOST_CODE = "tasks_lost"
 """A job with `files_per_task` has lost running tasks with their supervisor or machine, and is queued again for them."""
+NOT_RESUMABLE_CODE = "not_resumable"
+"""The job would have been queued again, but a task that has to run again has had a side effect."""
 NOTICE_PERIOD = 2.0
 """The time from a revocation notice to SIGTERM, in which reads raise `ReservationRevokedError`."""
 
@@ -293,18 +295,12 @@ class JobStatus(Record, frozen=True):
     """The latest attempt whose workers a batch system has started."""
     usages: tuple[WorkerUsage, ...] = ()
     """For each worker, that of the latest attempt which ran it and has ended."""
-    coupled_tasks: bytes = b""
-    """The tasks that have written one file of the job's directory together with another task."""
     rerun_tasks: dict[int, bytes] = msgspec.field(default_factory=dict)
     """By attempt after the first, the tasks for which it is the latest one that had to run them."""
     earlier_notices: tuple[Notice, ...] = ()
     """Those of the attempts before the latest admission. Unlike `notices`, they no longer affect the workers."""
     appending_tasks: bytes = b""
-    """The tasks that have appended to, or updated, another writer's output outside the job's directory."""
-    appended_paths: tuple[str, ...] | None = ()
-    """The first of those outputs. None, in an older record, counts as empty."""
-    coupled_paths: tuple[str, ...] = ()
-    """The first of the files of `coupled_tasks`."""
+    """The tasks with data in an output that a run has appended to or updated, and had not created by itself."""
     reopened_tasks: bytes = b""
     """The tasks that have had to start again from the beginning, so that their earlier files are no checkpoints."""
     removed_tasks: bytes = b""

@@ -213,6 +213,7 @@ class TaskRuns(msgspec.Struct, frozen=True, array_like=True):
     job_id: int
     attempt: int
     tasks: bytes
+    """Empty if they are unknown."""
     saved_at: float
     """The time of their first save."""
 
@@ -235,7 +236,7 @@ class Output(Record, frozen=True):
     """None if the writer does not know it, as a job's mount does not."""
     renamed_at: float = 0.0
     has_several_writers: bool = False
-    """Task `task_index` has appended to another task's version, or updated it."""
+    """Task `task_index` has extended another task's version, or saved the same bytes."""
     open_writers: OpenWriters | None = None
     """None if the output is complete, or if its unfinished writers are unknown."""
     is_lost: bool = False
@@ -244,6 +245,8 @@ class Output(Record, frozen=True):
     """Whose data this version has. Empty if that is only the run that saved it."""
     first_run_index: int = 0
     """Of the runs of a `{file}` command in task `task_index`, the first one whose data this version has."""
+    content_hash: int = 0
+    """For a task's output, a 64-bit hash of its bytes. Adler-32 is too weak to tell that two small files are equal."""
     is_job_result: bool | None = None
     """A worker of the compute job `job_id` has given the output its path. None without a job, or before release 0.3."""
     inherited_results: tuple[TaskRuns, ...] = ()

@@ -80,6 +80,10 @@ def subtract_task_set(bitmap: bytes, removed: bytes) -> bytes:
     return _encode_mask(_decode_mask(bitmap) & ~_decode_mask(removed))
 
 
+def intersect_task_sets(first: bytes, second: bytes) -> bytes:
+    return _encode_mask(_decode_mask(first) & _decode_mask(second))
+
+
 def count_task_set(bitmap: bytes) -> int:
     return _decode_mask(bitmap).bit_count()
 
@@ -120,13 +124,21 @@ def find_counted_attempts(job: Job, status: JobStatus) -> dict[int, int]:
     return attempts
 
 
-def reopen_coupled_tasks(job: Job, status: JobStatus) -> JobStatus:
-    """One task's part cannot be removed from a shared file, so if one of its writers runs again, all of them do."""
-    unfinished_tasks = get_unfinished_tasks(job, status)
-    coupled_tasks = subtract_task_set(status.coupled_tasks, encode_task_set(job.excluded_tasks))
-    if subtract_task_set(coupled_tasks, unfinished_tasks) == coupled_tasks:
-        return status
-    return replace(reopen_tasks(job, status, coupled_tasks), coupled_tasks=b"")
+def find_rerun_refusal(job: Job, status: JobStatus, tasks: bytes) -> str | None:
+    """Return why `tasks` must not run again: they have had a side effect, which another run would repeat."""
+    if job.spec.is_resumable or not tasks:
+        return None
+    # The job may have started after the backup from which it was restored.
+    if job.spec.uses_shared_directory and (status.started_at is not None or status.reason_code == "restored"):
+        effect = "may have changed its --shared-directory"
+    elif appending_tasks := intersect_task_sets(tasks, status.appending_tasks):
+        tasks, effect = appending_tasks, "has appended to or updated an output that is not that run's alone"
+    else:
+        return None
+    return (
+        f"task {min(decode_task_set(tasks))} of job {job.job_id} {effect}, and another run would repeat that: "
+        "undo it or let the task continue from it, and then use `costage retry --resumable`"
+    )
 
 
 def reopen_tasks(job: Job, status: JobStatus, tasks: bytes) -> JobStatus:

@@ -39,8 +39,10 @@ class UploadSpec(msgspec.Struct, frozen=True):
     """The upload counts as an overwrite between tasks, although it has `expected_content_id`."""
     run_index: int = 0
     """The run of a `{file}` command, within its task."""
-    ignores_checkpoints: bool = False
-    """The task has used no output of its earlier runs, so it has started from the beginning."""
+    content_hash: int = 0
+    """As in `Output`."""
+    accepts_equal_output: bool = False
+    """Even without `overwrite`, the upload may replace the same bytes of another task of its job."""
 
     @property
     def is_update(self) -> bool:

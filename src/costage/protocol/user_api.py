@@ -66,8 +66,6 @@ class Entry(msgspec.Struct, frozen=True):
     failure_margin: int | None = None
     """How many more disk failures the disk copies survive; -1 if they lack a block. None in listings."""
     open_writers: OpenWriters | None = None
-    checkpoint_task: tuple[int, int] | None = None
-    """The job id and the index of the task that has saved the output, if an earlier attempt of that job has."""
     renamed_at: float | None = None
     """When the output got its path, if that was after its save."""
 
@@ -155,8 +153,6 @@ class LocatedFile(msgspec.Struct, frozen=True):
     """A better replica than the first is unreachable or incomplete, so the location should be refreshed soon."""
     lease: OutputLease | None = None
     """Set for an output that can be replaced or removed while it is open."""
-    checkpoint_task: tuple[int, int] | None = None
-    """As in `Entry`."""
 
 
 class Locations(msgspec.Struct, frozen=True):

@@ -133,17 +133,20 @@ def fail_unfinished_jobs(state: ClusterState) -> None:
 
 
 def keep_present_reruns(restored: ClusterState, present: ClusterState) -> None:
-    """A task that the backup calls finished may since have lost its outputs, or shared one with another task."""
+    """A task that the backup calls finished may since have lost its outputs, or have had a side effect."""
     for job_id in restored.jobs.keys() & present.jobs.keys():
         status, later = restored.job_statuses[job_id], present.job_statuses[job_id]
         if restored.jobs[job_id].submitted_at == present.jobs[job_id].submitted_at and status != later:
             was_rerun = max(later.attempt, later.last_lost_attempt) > status.attempt
             reruns = [tasks for attempt, tasks in later.rerun_tasks.items() if attempt > status.attempt]
+            # A checkpoint from after an exclusion does not fit the inputs that the restore gives back to its task.
+            reductions = present.jobs[job_id].reduced_tasks.items() - restored.jobs[job_id].reduced_tasks.items()
+            reopened_tasks = [status.reopened_tasks, later.reopened_tasks, *(tasks for _, tasks in reductions)]
             status = replace(
                 status,
+                reopened_tasks=functools.reduce(unite_task_sets, reopened_tasks),
                 removed_tasks=functools.reduce(unite_task_sets, [*reruns, later.removed_tasks], status.removed_tasks),
                 appending_tasks=unite_task_sets(status.appending_tasks, later.appending_tasks),
-                appended_paths=later.appended_paths or status.appended_paths,
                 last_lost_attempt=max(status.last_lost_attempt, later.last_lost_attempt, later.attempt),
                 was_completed=status.was_completed or later.was_completed or later.state is JobState.COMPLETED,
             )

@@ -24,8 +24,8 @@ from costage.model.tasks import (
     count_tasks,
     decode_task_set,
     encode_task_set,
+    intersect_task_sets,
     list_unfinished_tasks,
-    subtract_task_set,
     unite_task_sets,
 )
 from costage.protocol.user_api import PartialResult
@@ -37,31 +37,38 @@ _ALL_TASK_INDEXES = range(10**9)
 _LOST_RECORD_REASON = "a recovery lost the record of job {}, which may not have completed"
 
 
-def find_checkpoint_task(state: ClusterState, output: Output) -> tuple[int, int] | None:
-    """Return the job id and the task index of `output` if it has data from before the present attempt of its job."""
-    status = state.job_statuses.get(output.job_id or 0)
-    if status is None or status.state.is_final or output.task_index is None:
+def find_writer_tasks(output: Output, job_id: int, task_count: int) -> bytes | None:
+    """Return the job's tasks whose data `output` has, or None if that may be any of them."""
+    # A numbered directory may be a year or a run, so it counts only if no task is known to have written the file.
+    directory_job_id, index = parse_job_output_path(output.path)
+    is_task_directory = directory_job_id == job_id and index is not None and index < task_count
+    directory_task = encode_task_set([index or 0] * is_task_directory)
+    if task_sets := [run.tasks or directory_task for run in output.task_runs if run.job_id == job_id]:
+        return functools.reduce(unite_task_sets, task_sets) if all(task_sets) else None
+    if output.task_runs or output.job_id != job_id:
+        return directory_task
+    if output.has_several_writers:
         return None
-    runs: list[Output | TaskRuns] = [output, *(run for run in output.task_runs if run.job_id == status.job_id)]
-    is_earlier = any(run.attempt < status.attempt or run.saved_at < state.recovered_at for run in runs)
-    return (status.job_id, output.task_index) if is_earlier else None
+    if output.task_index is None or output.task_index not in range(task_count):
+        return directory_task or None
+    return encode_task_set([output.task_index])
 
 
-def require_unchanged_inputs(job: Job, output: Output) -> None:
+def require_unchanged_inputs(job: Job, output: Output, error_type: type[ConflictError] = ConflictError) -> None:
     """Raise if `output` has data of a task of `job` from before it lost a file. A checkpoint may count files."""
     runs = [(run.attempt, run.tasks) for run in output.task_runs if run.job_id == job.job_id]
     if not output.task_runs and output.job_id == job.job_id and output.task_index is not None:
         runs = [(output.attempt, encode_task_set([output.task_index]))]
     for (run_attempt, run_tasks), (attempt, tasks) in itertools.product(runs, job.reduced_tasks.items()):
         if output.size and run_attempt <= attempt and (index := _find_common_task(run_tasks, tasks)) is not None:
-            raise ConflictError(
+            raise error_type(
                 f"{output.path} has data of an earlier run of task {index}, from before the exclusion of some of its "
                 "files: remove or rename the file, and retry the job"
             )
 
 
 def _find_common_task(first: bytes, second: bytes) -> int | None:
-    return min(decode_task_set(subtract_task_set(first, subtract_task_set(first, second))), default=None)
+    return min(decode_task_set(intersect_task_sets(first, second)), default=None)
 
 
 class _JobSummary(NamedTuple):

@@ -39,7 +39,7 @@ from costage.protocol.user_api import (
 )
 from costage.store.catalog import Catalog, FinishedJob
 from costage.store.file_columns import FileColumns, build_columns
-from costage.store.job_outputs import JobOutputs, find_checkpoint_task
+from costage.store.job_outputs import JobOutputs
 from costage.store.pending_names import PendingNames
 
 MAX_DATASET_FILE_COUNT = 100_000
@@ -328,7 +328,6 @@ class Namespace:
             saved_at=child.saved_at,
             renamed_at=child.renamed_at if child.renamed_at > child.saved_at else None,
             open_writers=child.open_writers,
-            checkpoint_task=find_checkpoint_task(self._state, child),
             partial_result=self._job_outputs.find_output_partial_result(child),
             content_id=child.content_id,
         )

@@ -5,42 +5,46 @@ from collections.abc import Iterable
 
 from costage.model.errors import PathExistsError, PathIsDirectoryError
 from costage.model.identity import Identity
-from costage.model.paths import parse_job_output_path
+from costage.model.jobs import Job, JobStatus
 from costage.model.records import Output
 from costage.model.state import ClusterState
-from costage.model.tasks import count_tasks, list_unfinished_tasks
+from costage.model.tasks import (
+    count_task_set,
+    count_tasks,
+    encode_task_set,
+    get_unfinished_tasks,
+    subtract_task_set,
+    unite_task_sets,
+)
+from costage.store.job_outputs import find_writer_tasks
 from costage.store.namespace import Namespace
 
 _MIN_DEPTH = 3
 """`/outputs/USER/NAME`"""
 
 
-def select_superseded_outputs(state: ClusterState, job_id: int | None, outputs: Iterable[Output]) -> list[Output]:
-    """Return those of `outputs` that an earlier attempt of the job saved, in a task that has to run again.
-
-    An output of an unknown task is superseded only if no task has finished, since a finished one may have saved it.
-    """
-    if (status := state.job_statuses.get(job_id or 0)) is None or not status.attempt:
-        return []
-    indexes: set[int | None] = set(list_unfinished_tasks(state.jobs[status.job_id], status))
-    indexes.update(state.jobs[status.job_id].excluded_tasks)
-    if len(indexes) == (task_count := count_tasks(state.jobs[status.job_id])):
-        indexes.add(None)
-    return [
-        output
-        for output in outputs
-        if output.job_id == job_id
-        and output.attempt < status.attempt
+def select_rerun_outputs(job: Job, status: JobStatus, outputs: Iterable[Output]) -> list[Output]:
+    """Return those of `outputs` that have data of the job, but of no finished task."""
+    task_count, selected_outputs = count_tasks(job), []
+    all_tasks = encode_task_set(range(task_count))
+    rerun_tasks = unite_task_sets(get_unfinished_tasks(job, status), encode_task_set(job.excluded_tasks))
+    for output in outputs:
+        tasks = find_writer_tasks(output, job.job_id, task_count)
+        # A task that resumes does not write its part of a shared file again.
+        if tasks == b"" or (job.spec.is_resumable and count_task_set(tasks or b"") > 1):
+            continue
         # A restored job that waits for others has no tasks yet.
-        and (not state.jobs[status.job_id].file_ids or find_task_index(output, task_count) in indexes)
-    ]
+        if not (job.file_ids and subtract_task_set(tasks or all_tasks, rerun_tasks)):
+            selected_outputs.append(output)
+    return selected_outputs
 
 
-def find_task_index(output: Output, task_count: int) -> int | None:
-    """A numbered directory may be a year or a run, so it counts only if the writer is unknown."""
-    job_id, directory_index = parse_job_output_path(output.path)
-    is_task_directory = job_id == output.job_id and directory_index is not None and directory_index < task_count
-    return directory_index if output.task_index is None and is_task_directory else output.task_index
+def is_superseded(state: ClusterState, job_id: int | None, output: Output) -> bool:
+    """Return whether an earlier attempt of the job has saved `output`, in tasks that have to run again."""
+    status = state.job_statuses.get(job_id or 0)
+    if status is None or output.job_id != job_id or output.attempt >= status.attempt:
+        return False
+    return bool(select_rerun_outputs(state.jobs[status.job_id], status, [output]))
 
 
 def check_output_name(
@@ -55,7 +59,7 @@ def check_output_name(
         if namespace.get_output(ancestor):
             raise PathExistsError(f"{path}: {ancestor} is a file, not a directory")
     if existing := namespace.get_output(path):
-        if not (overwrite or select_superseded_outputs(state, identity.job_id, [existing])):
+        if not (overwrite or is_superseded(state, identity.job_id, existing)):
             raise PathExistsError(f"{path}: the output exists")
         identity.require_write(path, modify=True)
     return existing

@@ -125,7 +125,7 @@ PATCHES = {
     "restores": ("costage.broker.recovery.search", skip_unreachable_servers),
     "cut-links": ("costage.transfer.detour", set_result("choose_forwarder", None)),
     "appends": ("costage.broker.storage.outputs", set_result("OutputNames.check_version", None)),
-    "job-results": ("costage.store.output_names", set_result("select_superseded_outputs", [])),
+    "job-results": ("costage.store.output_names", set_result("select_rerun_outputs", [])),
 }
 
 

@@ -9,7 +9,6 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from costage.broker.jobs.repetitions import check_repetition
-from costage.broker.storage.shared_files import MAX_APPENDED_PATH_COUNT
 from costage.client import jobs
 from costage.model.errors import (
     AuthenticationError,
@@ -20,11 +19,11 @@ from costage.model.errors import (
     TaskOverwriteError,
 )
 from costage.model.identity import Identity
-from costage.model.jobs import TASKS_LOST_CODE, JobKind, JobState, Notice, NoticeKind, RevokePolicy
+from costage.model.jobs import NOT_RESUMABLE_CODE, TASKS_LOST_CODE, JobKind, JobState, Notice, NoticeKind, RevokePolicy
 from costage.model.records import Output, ReplicaState, UserPolicy
 from costage.model.tasks import encode_task_set, find_counted_attempts
 from costage.protocol.admin_api import SetUserPolicy
-from costage.protocol.job_api import CancelJob, RetryJob
+from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
 from costage.protocol.service_api import AgentReport, JobReport
 from costage.protocol.upload_api import CommitUpload, FinishTask, ReserveUpload, UploadSpec
 from costage.protocol.user_api import RemoveOutput, RenameOutput
@@ -59,10 +58,10 @@ class Attempt:
     def report_state(self, state, **fields):
         self.model.call(AgentReport("east", 0, jobs=(JobReport(1, self.identity.attempt, state, **fields),)))
 
-    def retry_tasks(self, *indexes, **fields):
+    def retry_tasks(self, *indexes, is_resumable=None, **fields):
         self.model.sites["east"].runs.clear()
         self.report_state(JobState.FAILED, failed_worker_indexes=indexes, **fields)
-        self.model.call(RetryJob("1"), USER)
+        self.model.call(RetryJob("1", resources=ResourceChanges(is_resumable=is_resumable)), USER)
         return Attempt(self.model)
 
 
@@ -230,16 +229,32 @@ def lose_last_task(attempt):
     attempt.report_state(JobState.FAILED, reason_code=TASKS_LOST_CODE, failed_worker_indexes=(1,))
 
 
-def test_requeue_undoes_the_appends_to_the_jobs_own_file_outside_its_directory(model):
-    attempt = Attempt(model)
-    append_as_tasks(attempt, "sums", 0, 1)
-    append_as_tasks(attempt, "checkpoint", 1, 1)
-    lose_last_task(attempt)
-    assert Attempt(model).identity.attempt == 1
-    assert (list_names(model), model.get_job(1).completed_task_count) == (
-        ["checkpoint", "earlier-attempts/1/0/sums"],
-        0,
-    )
+def resume_job(model):
+    model.call(RetryJob("1", resources=ResourceChanges(is_resumable=True)), USER)
+    return Attempt(model)
+
+
+@pytest.mark.parametrize(
+    ("is_resumable", "is_started", "expected_state"),
+    [(False, True, "failed"), (True, True, "running"), (False, False, "running")],
+)
+def test_task_in_a_shared_directory_runs_again_only_if_it_is_resumable(
+    create_model, is_resumable, is_started, expected_state
+):
+    model = create_model({"a": 2})
+    model.submit("/data/a", worker_count=2, runtime=1000, uses_shared_directory=True, is_resumable=is_resumable)
+    if is_started:
+        lose_last_task(Attempt(model))
+    else:
+        model.call(CancelJob("1"), USER)
+        model.call(RetryJob("1"), USER)
+    status = model.wait_for_state(1, expected_state)
+    if expected_state == "failed":
+        assert status.reason_code == NOT_RESUMABLE_CODE and "--shared-directory" in status.reason
+        with pytest.raises(ConflictError, match="--resumable"):
+            model.call(RetryJob("1"), USER)
+        resume_job(model)
+    assert model.state.job_statuses[1].attempt == 1
 
 
 def call_as_user(attempt):
@@ -248,29 +263,41 @@ def call_as_user(attempt):
     return writer
 
 
-@pytest.mark.parametrize("writers", [(None, 0, 1), (0, 1, None), (None, 1)])
-def test_task_whose_append_cannot_be_undone_runs_again_only_after_a_replacement(model, writers):
+@pytest.mark.parametrize("name", ["sums", "1/sums"])
+@pytest.mark.parametrize("writers", [(0, 1), (1, 0), (None, 0, 1), (0, 1, None), (None, 0, 1, None)])
+def test_task_that_shares_an_output_runs_again_only_if_it_is_resumable(model, name, writers):
     attempt = Attempt(model)
     for index in writers:
-        append_as_tasks(call_as_user(attempt) if index is None else attempt, "sums", index)
+        append_as_tasks(call_as_user(attempt) if index is None else attempt, name, index)
+    output = model.state.outputs[f"{ROOT}/{name}"]
     lose_last_task(attempt)
-    for is_replaced in (False, True):
-        status = model.wait_for_state(1, "failed")
-        assert (status.reason_code, status.started_at) == ("output_failed", None) and "sums" in status.reason
-        if is_replaced:
-            call_as_user(attempt).save_file("sums", overwrite=True)
+    model.restart_broker()
+    status = model.wait_for_state(1, "failed")
+    assert status.reason_code == NOT_RESUMABLE_CODE and "task 1 of job 1 has appended" in status.reason
+    with pytest.raises(ConflictError, match="--resumable"):
         model.call(RetryJob("1"), USER)
-    assert (Attempt(model).model.get_job(1).completed_task_count, list_names(model)) == (1, ["sums"])
+    attempt = resume_job(model)
+    assert (model.get_job(1).completed_task_count, list(model.state.outputs.values())) == (1, [output])
+    append_as_tasks(attempt, name, 1)
 
 
-def test_append_to_an_older_log_does_not_prevent_the_undo_of_another_file(model):
+@pytest.mark.parametrize("base_size", [0, 100])
+@pytest.mark.parametrize("is_excluded", [False, True])
+def test_task_that_has_extended_an_older_log_is_neither_repeated_nor_dropped(model, base_size, is_excluded):
     attempt = Attempt(model)
-    call_as_user(attempt).save_file("log")
-    for name in ("log", "sums"):
-        append_as_tasks(attempt, name, 0, 1)
-    call_as_user(attempt).call(RenameOutput(f"{ROOT}/log", f"{ROOT}/log.1", False))
-    attempt.retry_tasks(1)
-    assert (list_names(model), model.get_job(1).completed_task_count) == (["earlier-attempts/1/0/sums", "log.1"], 0)
+    call_as_user(attempt).save_file("log", size=base_size)
+    append_as_tasks(attempt, "log", 1)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    with pytest.raises(ConflictError, match="task 1 of job 1 has appended"):
+        model.call(RetryJob("1", exclude=("/data/a/0001",) * is_excluded), USER)
+
+
+def test_update_with_the_same_adler32_is_a_side_effect(model):
+    base = (attempt := Attempt(model)).save_file("counter", task_index=0, content_hash=1)
+    attempt.save_file("counter", overwrite=True, task_index=1, expected_content_id=base.content_id, content_hash=2)
+    with pytest.raises(ConflictError, match="--resumable"):
+        attempt.retry_tasks(1)
 
 
 def test_append_of_a_finished_task_to_an_older_log_does_not_affect_a_retry(model):
@@ -281,46 +308,26 @@ def test_append_of_a_finished_task_to_an_older_log_does_not_affect_a_retry(model
     assert model.get_job(1).completed_task_count == 1
 
 
-@pytest.mark.parametrize("accepted_indexes", [(), (0,)])
-def test_second_task_cannot_append_to_the_data_of_a_superseded_run(model, accepted_indexes):
+@pytest.mark.parametrize("other_writer", ["none", "user", "task"])
+def test_rerun_does_not_extend_the_output_that_its_earlier_run_has_created(model, other_writer):
     attempt = Attempt(model)
-    append_as_tasks(attempt, "sums", 0)
+    append_as_tasks(attempt, "sums", 0, 0)
+    if other_writer == "user":
+        append_as_tasks(call_as_user(attempt), "sums", None)
     attempt = attempt.retry_tasks(0, 1)
-    append_as_tasks(attempt, "sums", *accepted_indexes)
-    with pytest.raises(TaskOverwriteError, match="sums has data of an earlier run of task 0"):
+    if other_writer == "task":
         append_as_tasks(attempt, "sums", 1)
-    attempt = attempt.retry_tasks(1)
-    assert "sums" not in list_names(model) and model.get_job(1).completed_task_count == 0
-    append_as_tasks(attempt, "sums", 0, 1)
+    with pytest.raises(TaskOverwriteError, match=r"sums may have data of an earlier run of task 0.*--resumable"):
+        append_as_tasks(attempt, "sums", 0)
+    append_as_tasks(attempt.retry_tasks(0, is_resumable=True), "sums", 0)
 
 
 def test_task_continues_its_own_checkpoint_in_each_attempt(model):
     attempt = Attempt(model)
     for _ in range(3):
         append_as_tasks(attempt, "checkpoint", 1, 1)
-        attempt = attempt.retry_tasks(1)
+        attempt = attempt.retry_tasks(1, is_resumable=True)
     assert "checkpoint" in list_names(model)
-
-
-def test_append_is_not_repeated_past_the_recorded_paths(model):
-    attempt, names = Attempt(model), [f"sums-{index}" for index in range(MAX_APPENDED_PATH_COUNT + 1)]
-    for name in names:
-        append_as_tasks(attempt, name, 0, 1)
-    with pytest.raises(TaskOverwriteError, match=names[-1]):
-        append_as_tasks(attempt.retry_tasks(1), names[-1], 0)
-
-
-@pytest.mark.parametrize("directory", ["1", "results"])
-def test_task_does_not_append_to_the_users_copy_of_an_unrecorded_shared_file(model, directory):
-    attempt, names = Attempt(model), [f"{directory}/sums-{index}" for index in range(MAX_APPENDED_PATH_COUNT + 1)]
-    for name in names:
-        append_as_tasks(attempt, name, 0, 1)
-    call_as_user(attempt).save_file(names[-1], overwrite=True)
-    attempt = attempt.retry_tasks(1)
-    with pytest.raises(TaskOverwriteError, match="may be a copy"):
-        append_as_tasks(attempt, names[-1], 0)
-    call_as_user(attempt).call(RenameOutput(f"{ROOT}/{names[-1]}", f"{ROOT}/copy", False))
-    append_as_tasks(attempt.retry_tasks(0, 1), names[-1], 0, 1)
 
 
 @pytest.mark.parametrize("is_attempt_reused", [False, True])
@@ -339,19 +346,19 @@ def test_append_from_after_the_backup_is_not_repeated_after_a_restore(model, is_
         append_as_tasks(Attempt(model), "sums", 0)
 
 
-@pytest.mark.parametrize(("name", "expected_count"), [("1/rows-{index}", 1), ("1/rows", 0)])
-@pytest.mark.parametrize("reason_code", ["restored", "worker_failed"])
-def test_retry_after_a_restore_reruns_the_tasks_that_have_shared_a_file_since(model, name, expected_count, reason_code):
+def test_retry_after_a_restore_keeps_a_file_that_was_shared_since_and_repeats_no_append(model):
     attempt = Attempt(model)
-    append_as_tasks(attempt, name.format(index=0), 0)
+    append_as_tasks(attempt, "1/rows", 0)
     attempt.call(FinishTask(0, ()))
     saved_status = model.state.job_statuses[1]
-    append_as_tasks(attempt, name.format(index=1), 1)
+    append_as_tasks(attempt, "1/rows", 1)
     model.sites["east"].runs.clear()
     attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
-    model.core.context.apply(replace(saved_status, state=JobState.FAILED, reason_code=reason_code, ended_at=model.now))
-    model.state.recovered_at = model.now if reason_code != "restored" else 0.0
-    assert model.call(RetryJob("1"), USER).completed_task_count == expected_count
+    model.core.context.apply(replace(saved_status, state=JobState.FAILED, reason_code="restored", ended_at=model.now))
+    assert model.call(RetryJob("1"), USER).completed_task_count == 1
+    with pytest.raises(TaskOverwriteError, match="count twice"):
+        append_as_tasks(Attempt(model), "1/rows", 1)
+    assert list_names(model) == ["1/rows"]
 
 
 @pytest.mark.parametrize("name", ["1/0/result", "results/0"])
@@ -388,12 +395,9 @@ def test_finished_task_does_not_append_again_to_the_users_copy_of_a_shared_file(
     if is_removed_first:
         call_as_user(attempt).call(RemoveOutput(f"{ROOT}/{name}"))
     call_as_user(attempt).save_file(name, overwrite=True)
-    for _ in range(2):
+    with pytest.raises(ConflictError, match="--resumable"):
         model.call(RetryJob("1"), USER)
-        assert f"{name} has data of an earlier run of task 0," in model.wait_for_state(1, "failed").reason
-    call_as_user(attempt).call(RemoveOutput(f"{ROOT}/{name}"))
-    assert model.call(RetryJob("1"), USER).completed_task_count == 0
-    append_as_tasks(Attempt(model), name, 0, 1)
+    assert resume_job(model).model.get_job(1).completed_task_count == (0 if is_removed_first else 1)
 
 
 @pytest.mark.parametrize("is_renamed", [False, True])
@@ -415,7 +419,7 @@ def test_retry_reruns_the_tasks_of_an_emptied_output(model):
     attempt = Attempt(model)
     append_as_tasks(attempt, "sums", 0, 1)
     call_as_user(attempt).save_file("sums", overwrite=True, size=0)
-    attempt.retry_tasks(1)
+    attempt.retry_tasks(1, is_resumable=True)
     assert model.get_job(1).completed_task_count == 0
 
 
@@ -429,22 +433,14 @@ def test_retry_reruns_a_task_whose_empty_or_resumed_output_is_gone(model, size, 
     assert model.get_job(1).completed_task_count == 0
 
 
-def test_replacement_that_the_job_did_not_ask_for_may_have_any_tasks_data(model):
-    attempt = Attempt(model)
-    append_as_tasks(attempt, "sums", 0, 1)
-    call_as_user(attempt).save_file("sums", overwrite=True)
-    lose_last_task(attempt)
-    assert "sums has data of an earlier run of task 1," in model.wait_for_state(1, "failed").reason
-
-
 def test_file_of_a_finished_run_is_no_checkpoint(model):
     attempt = Attempt(model)
     append_as_tasks(attempt, "rows-0", 0)
     call_as_user(attempt).call(RemoveOutput(attempt.save_file("1/0/log", task_index=0).path))
-    attempt = attempt.retry_tasks(1)
+    attempt = attempt.retry_tasks(1, is_resumable=True)
     with pytest.raises(TaskOverwriteError, match="rows-0"):
         append_as_tasks(attempt, "rows-0", 0)
-    append_as_tasks(attempt.retry_tasks(0), "rows-0", 0)
+    attempt.save_file("rows-0", task_index=0)
     assert "earlier-attempts/1/0/rows-0" in list_names(model)
 
 
@@ -525,12 +521,35 @@ def test_rename_by_the_user_makes_an_output_of_an_unfinished_job_selectable(mode
     assert len(namespace.resolve_dataset([f"{ROOT}/skims"])) == 1
 
 
-@pytest.mark.parametrize("failed_index", [0, 1])
-def test_task_that_appends_no_bytes_shares_the_file(model, failed_index):
+@pytest.mark.parametrize(("failed_index", "expected_name"), [(0, "earlier-attempts/1/0/rows"), (1, "1/rows")])
+def test_file_stays_with_its_task_if_another_appends_no_bytes(model, failed_index, expected_name):
     base = (attempt := Attempt(model)).save_file("1/rows", task_index=0)
     attempt.save_file("1/rows", overwrite=True, task_index=1, expected_content_id=base.content_id)
     attempt.retry_tasks(failed_index)
-    assert (list_names(model), model.get_job(1).completed_task_count) == (["earlier-attempts/1/0/rows"], 0)
+    assert (list_names(model), model.get_job(1).completed_task_count) == ([expected_name], 1)
+
+
+@pytest.mark.parametrize("method", ["save", "create", "rename"])
+@pytest.mark.parametrize("failed_index", [0, 1])
+def test_tasks_may_save_equal_bytes_under_one_name(model, method, failed_index):
+    def save_config(attempt, task_index, content_hash):
+        fields = {"task_index": task_index, "content_hash": content_hash}
+        if method == "rename":
+            path = attempt.save_file("new", overwrite=True, **fields).path
+            attempt.call(RenameOutput(path, f"{ROOT}/1/config", True, task_index=task_index))
+        else:
+            attempt.save_file("1/config", overwrite=method == "save", accepts_equal_output=True, **fields)
+
+    attempt = Attempt(model)
+    for index in range(2):
+        save_config(attempt, index, 1)
+    attempt = attempt.retry_tasks(failed_index)
+    assert list_names(model) == ["1/config"]
+    save_config(attempt, failed_index, 1)
+    with pytest.raises(PathExistsError if method == "create" else TaskOverwriteError):
+        save_config(attempt, failed_index, 2)
+    with pytest.raises(PathExistsError):
+        attempt.save_file("1/config", task_index=failed_index, content_hash=1)
 
 
 def select_skims(model, identity=None):
@@ -642,7 +661,7 @@ def test_task_that_has_lost_a_file_to_an_exclusion_does_not_extend_its_checkpoin
     (attempt := Attempt(model)).save_file("rows", task_index=task_index)
     model.sites["east"].runs.clear()
     attempt.report_state(JobState.FAILED, failed_worker_indexes=(0, 1))
-    model.call(RetryJob("1", exclude=("/data/a/0003",)), USER)
+    model.call(RetryJob("1", exclude=("/data/a/0003",), resources=ResourceChanges(is_resumable=True)), USER)
     with pytest.raises(ConflictError, match="earlier run of task 1") if task_index else nullcontext():
         append_to_output(Attempt(model), "rows", task_index)
 
@@ -717,7 +736,7 @@ def test_retry_of_a_completed_job_after_a_restore_does_not_repeat_an_append(mode
 
 def test_retry_keeps_an_updated_result_of_a_finished_task_that_had_resumed(model):
     (attempt := Attempt(model)).save_file("checkpoint", task_index=0)
-    attempt = attempt.retry_tasks(0, 1)
+    attempt = attempt.retry_tasks(0, 1, is_resumable=True)
     attempt.call(RenameOutput(append_to_output(attempt, "checkpoint", 0).path, f"{ROOT}/1/0/rows", False))
     append_to_output(call_as_user(attempt), "1/0/rows")
     attempt.retry_tasks(1)
@@ -732,7 +751,7 @@ def test_task_extends_a_checkpoint_that_it_began_after_an_exclusion(create_model
     attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
     model.call(RetryJob("1", exclude=("/data/a/0003",)), USER)
     (attempt := Attempt(model)).save_file("rows", task_index=1)
-    assert append_to_output(attempt.retry_tasks(1), "rows", 1).size == 200
+    assert append_to_output(attempt.retry_tasks(1, is_resumable=True), "rows", 1).size == 200
 
 
 def test_retry_is_refused_while_a_job_runs_on_an_updated_file_of_its_task(model):
@@ -745,35 +764,6 @@ def test_retry_is_refused_while_a_job_runs_on_an_updated_file_of_its_task(model)
         model.call(RetryJob("1"), USER)
 
 
-def restore_job(model, *saved_records):
-    present = Mock(jobs=dict(model.state.jobs), job_statuses=dict(model.state.job_statuses))
-    for record in saved_records:
-        model.core.context.apply(record)
-    keep_present_reruns(model.state, present)
-
-
-def test_restored_request_for_a_copy_does_not_let_a_retry_repeat_an_append(model):
-    attempt = Attempt(model)
-    call_as_user(attempt).save_file("rows")
-    append_to_output(attempt, "rows", 0)
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(0, 1))
-    model.call(RetryJob("1"), USER)
-    assert "replace it with a copy" in model.wait_for_state(1, "failed").reason
-    saved_status = model.state.job_statuses[1]
-    call_as_user(attempt).save_file("rows", overwrite=True)
-    model.call(RetryJob("1"), USER)
-    append_to_output(attempt := Attempt(model), "rows", 0)
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.COMPLETED)
-    append_to_output(call_as_user(attempt), "rows")
-    restore_job(model, saved_status)
-    model.call(RetryJob("1"), USER)
-    attempt = Attempt(model)
-    with pytest.raises(ConflictError, match="from before the restore"):
-        append_to_output(attempt, "rows", 0)
-
-
 @pytest.mark.parametrize("archive_path", ["/data/a", "/data//a/0001", "/data/a/*1"])
 def test_repetition_looks_up_the_remaining_archive_paths_together(model, archive_path):
     context = model.core.context
@@ -784,3 +774,57 @@ def test_repetition_looks_up_the_remaining_archive_paths_together(model, archive
     with pytest.raises(ConflictError, match="gained 1 and lost 0"):
         check_repetition(context, USER, spec, job, status)
     assert resolve_dataset.call_count <= 2
+
+
+def restore_job(model, *saved_records):
+    present = Mock(jobs=dict(model.state.jobs), job_statuses=dict(model.state.job_statuses))
+    for record in saved_records:
+        model.core.context.apply(record)
+    keep_present_reruns(model.state, present)
+
+
+def test_task_does_not_extend_a_checkpoint_after_a_restore_has_undone_its_exclusion(create_model):
+    model = create_model({"a": 4})
+    model.submit("/data/a", worker_count=2, runtime=1000, is_resumable=True)
+    attempt = Attempt(model)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    saved_records = model.state.jobs[1], model.state.job_statuses[1]
+    model.call(RetryJob("1", exclude=("/data/a/0003",)), USER)
+    (attempt := Attempt(model)).save_file("rows", task_index=1)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
+    restore_job(model, *saved_records)
+    model.call(RetryJob("1"), USER)
+    with pytest.raises(TaskOverwriteError, match="count twice"):
+        append_to_output(Attempt(model), "rows", 1)
+
+
+def test_completed_job_extends_a_repaired_copy_after_a_restore_only_if_it_is_resumable(model):
+    attempt = Attempt(model)
+    saved_status = replace(model.state.job_statuses[1], state=JobState.FAILED, ended_at=model.now)
+    call_as_user(attempt).save_file("rows")
+    append_to_output(attempt, "rows", 0)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState.COMPLETED)
+    restore_job(model, saved_status)
+    with pytest.raises(ConflictError, match="--resumable"):
+        model.call(RetryJob("1"), USER)
+    call_as_user(attempt).save_file("rows", overwrite=True)
+    assert append_to_output(resume_job(model), "rows", 0).size == 200
+
+
+def test_retry_moves_a_file_aside_that_a_user_has_updated_under_an_earlier_release(model):
+    append_as_tasks(attempt := Attempt(model), "1/1/rows", 1)
+    append_as_tasks(call_as_user(attempt), "1/1/rows", None)
+    (output,) = model.state.outputs.values()
+    model.core.context.apply(replace(output, task_runs=()))
+    attempt.retry_tasks(1)
+    assert list_names(model) == ["earlier-attempts/1/0/1/rows"]
+
+
+def test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer(model):
+    append_as_tasks(attempt := Attempt(model), "rows", None)
+    append_as_tasks(call_as_user(attempt), "rows", None)
+    with pytest.raises(TaskOverwriteError, match="count twice"):
+        append_as_tasks(attempt.retry_tasks(1), "rows", 1)

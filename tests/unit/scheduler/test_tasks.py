@@ -1,7 +1,6 @@
 """Jobs with `files_per_task`, and the release of single shares."""
 
 import pytest
-from msgspec.structs import replace
 
 from costage.model.jobs import TASKS_LOST_CODE, JobKind, JobState
 from costage.model.tasks import count_task_set, decode_task_set, encode_task_set
@@ -90,18 +89,6 @@ def test_slow_share_holds_only_its_own_slot(create_model):
     model.profiles[job_id] = model.profiles[job_id]._replace(task_times=[100] + [2] * 19)
     started_at = model.wait_for_state(job_id, "running").started_at
     assert model.run_job("/data/a", worker_count=19).started_at < started_at + 3
-
-
-def test_requeue_also_runs_the_finished_tasks_that_share_a_file_with_a_lost_one(create_model):
-    model = create_model({"a": 20})
-    job_id = model.submit("/data/a", site="any", files_per_task=1, worker_count=2, time_limit=3600)
-    model.advance_until(lambda: model.get_job(job_id).completed_task_count > 1)
-    status = model.state.job_statuses[job_id]
-    coupled_index, *other_indexes = decode_task_set(status.finished_tasks)
-    model.core.context.apply(replace(status, coupled_tasks=encode_task_set([coupled_index, 19])))
-    model.unreachable.add(status.site)
-    model.wait_for_state(job_id, "completed", timeout=120)
-    assert model.runs[job_id].exited.keys() == set(range(20)).difference(other_indexes)
 
 
 def test_task_job_leaves_a_lost_site_before_its_time_limit(create_model):

@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from costage.model.errors import ConflictError
 from costage.model.jobs import JobState
-from costage.protocol.job_api import RetryJob
+from costage.protocol.job_api import ResourceChanges, RetryJob
 from tests.unit.scheduler.test_task_outputs import (  # noqa: F401
     ROOT,
     USER,
@@ -37,13 +38,12 @@ def test_outputs_of_a_job_that_was_waiting_in_the_backup_are_no_result(model, fi
 
 def test_exclusion_completes_no_job_whose_shared_output_has_the_excluded_data(model):  # noqa: F811
     attempt = Attempt(model)
-    append_as_tasks(call_as_user(attempt), "sums", None)
-    append_as_tasks(attempt, "sums", 0, 1)
+    append_as_tasks(attempt, "1/sums", 0, 1)
     fail_last_task(attempt)
     (file,) = model.core.context.namespace.get_files(model.state.jobs[1].file_ids[1:]).values()
-    model.call(RetryJob("1", exclude=(file.path,)), USER)
-    model.advance(5)
-    assert model.get_job(1).reason_code == "output_failed"
-    call_as_user(attempt).save_file("sums", overwrite=True)
-    model.call(RetryJob("1"), USER)
+    resources = ResourceChanges(is_resumable=True)
+    with pytest.raises(ConflictError, match="sums has data of an earlier run of task 1"):
+        model.call(RetryJob("1", exclude=(file.path,), resources=resources), USER)
+    call_as_user(attempt).save_file("1/sums", overwrite=True)
+    model.call(RetryJob("1", exclude=(file.path,), resources=resources), USER)
     model.wait_for_state(1, "completed")

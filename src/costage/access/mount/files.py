@@ -34,7 +34,6 @@ from costage.model.errors import ConflictError, CostageError, PathNotFoundError,
 from costage.model.paths import is_output_path
 from costage.model.processes import get_program_name
 from costage.model.records import Output
-from costage.protocol.checkpoints import ignore_reads, record_access
 from costage.protocol.incidents import record_incident
 from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
 from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry, build_incomplete_error
@@ -300,7 +299,7 @@ class OpenFiles:
             self._open_when_complete(node.path, lambda: spool.load_latest_content(is_append=bool(flags & os.O_APPEND)))
         elif (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:
             try:
-                with ignore_reads(), self._open_source(node) as source:
+                with self._open_source(node) as source:
                     spool.load_content(source)
             except OSError as error:
                 if error.errno != errno.ESTALE or not flags & os.O_TRUNC:
@@ -315,8 +314,6 @@ class OpenFiles:
         if handle_id == REQUESTER_HANDLE_ID:
             return self.reads.read_requested_pages(request, offset, length)
         handle = self._handles[handle_id]
-        if not handle.has_read and handle.node.entry.checkpoint_task:
-            record_access(handle.node.path, get_task_index(handle.worker_id), "read")
         node, handle.has_read = handle.node, True
         if handle.is_stale:
             raise OSError(errno.ESTALE, f"{node.path} changed between its open and its lock")
@@ -431,8 +428,6 @@ class OpenFiles:
         if lock.lock_type == fcntl.F_UNLCK:
             return []
         handle = self._handles[lock.handle_id]
-        if not handle.has_locked:
-            record_access(node.path, get_task_index(handle.worker_id), "lock")
         handle.has_locked = True
         if node.spool:
             node.spool.was_lock_granted = True

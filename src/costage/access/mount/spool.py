@@ -74,6 +74,7 @@ class OutputSpool:
         self._may_overwrite = overwrite
         self._on_save = on_save
         self._uploader = UpdateUploader(session, path, overwrite=overwrite)
+        self._uploader.accepts_equal_output = True  # `cp` creates its target with O_EXCL.
         self._uploader.prepare_upload(may_only_read=may_only_read)
         self._file = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
         self._lock = threading.Lock()

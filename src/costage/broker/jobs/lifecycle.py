@@ -12,10 +12,11 @@ from costage.broker.jobs.fair_share import FairShare
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause
 from costage.broker.jobs.runtimes import RuntimePredictor
-from costage.broker.storage.shared_files import attribute_replaced_files, reopen_shared_tasks
+from costage.broker.storage.task_runs import reopen_unknown_writers
 from costage.broker.tasks import merge_task_results
 from costage.model.jobs import (
     CACHE_CODE,
+    NOT_RESUMABLE_CODE,
     OVERRUN_CODE,
     STOP_CODES,
     TASKS_LOST_CODE,
@@ -28,21 +29,17 @@ from costage.model.jobs import (
     RevokePolicy,
     find_stop_notice,
 )
-from costage.model.paths import get_job_output_directory
-from costage.model.segments import SegmentKind
 from costage.model.state import Change
 from costage.model.tasks import (
     assign_reruns,
-    count_finished_tasks,
     count_tasks,
     encode_task_set,
+    find_rerun_refusal,
     get_unfinished_tasks,
     list_unfinished_tasks,
     subtract_task_set,
 )
 from costage.protocol.service_api import JobReport
-from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT
-from costage.store.output_names import find_task_index
 
 MAX_ATTEMPT_COUNT = 10
 """A revoked job is not requeued after this many attempts."""
@@ -133,8 +130,7 @@ class JobLifecycle:
     def requeue_job(self, job_id: int, reason: Reason, **fields: object) -> None:
         """Begin the next attempt, which runs only the unfinished tasks."""
         job, status = self._context.state.jobs[job_id], self._statuses[job_id]
-        attribute_replaced_files(self._context, job, status)
-        reopened = reopen_shared_tasks(self._context.namespace, job, self._couple_unknown_writers(job, status))
+        reopened = reopen_unknown_writers(self._context.namespace, job, status)
         if reopened is not status:
             self._context.apply(status := reopened)
         indexes = tuple(list_unfinished_tasks(job, status))
@@ -146,19 +142,6 @@ class JobLifecycle:
         }
         fields |= {"site": None, "started_at": None, "ended_at": None, "is_launched": False}
         self._set_state(job_id, JobState.QUEUED, reason, failed_worker_indexes=(), **fields)
-
-    def _couple_unknown_writers(self, job: Job, status: JobStatus) -> JobStatus:
-        """Any task may have saved an output of an unknown one, or have shared a file since the restored backup."""
-        is_restored = status.reason_code == "restored" or 0 < job.submitted_at <= self._context.state.recovered_at
-        outputs = self._context.namespace.iterate_outputs(get_job_output_directory(job.user, job.job_id))
-        task_count = count_tasks(job)
-        if not (is_restored or count_finished_tasks(job, status)) or not any(
-            (is_restored and output.has_several_writers)
-            or (output.size and output.job_id == job.job_id and find_task_index(output, task_count) is None)
-            for output in itertools.islice(outputs, MAX_SCANNED_ENTRY_COUNT)
-        ):
-            return status
-        return replace(status, coupled_tasks=encode_task_set(set(range(count_tasks(job))) - set(job.excluded_tasks)))
 
     def get_revocation(self, job_id: int) -> Notice | None:
         notices = reversed(self._statuses[job_id].notices)
@@ -205,10 +188,6 @@ class JobLifecycle:
     def end_attempt(self, now: float, booking: Booking, state: JobState, reason: Reason) -> None:
         """Release a booking that has no workers any more, and requeue or end its job."""
         job, status = booking.job, self._statuses[booking.job.job_id]
-        if status.appended_paths or status.coupled_paths or job.submitted_at <= self._context.state.recovered_at:
-            # A requeue looks up outputs, and must not raise once the booking is gone.
-            self._context.namespace.require_segments(SegmentKind.OUTPUTS)
-        self.release_booking(now, job.job_id)
         should_requeue = (
             (
                 reason.code == TASKS_LOST_CODE
@@ -222,7 +201,12 @@ class JobLifecycle:
             and status.attempt + 1 < MAX_ATTEMPT_COUNT
             and not self._has_finished_all_tasks(job.job_id)
         )
-        if should_requeue:
+        # This looks up outputs, so it may raise, which it must not once the booking is gone.
+        reopened = reopen_unknown_writers(self._context.namespace, job, status) if should_requeue else status
+        self.release_booking(now, job.job_id)
+        if should_requeue and (refusal := find_rerun_refusal(job, status, get_unfinished_tasks(job, reopened))):
+            self.end_job(now, job.job_id, JobState.FAILED, Reason(NOT_RESUMABLE_CODE, f"{reason.text}; {refusal}"))
+        elif should_requeue:
             self.requeue_job(job.job_id, reason)
         else:
             self.end_job(now, job.job_id, state, reason)

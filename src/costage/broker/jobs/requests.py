@@ -28,7 +28,7 @@ from costage.broker.jobs.specs import (
     check_output_size,
     validate_spec,
 )
-from costage.broker.storage.shared_files import attribute_replaced_files, reopen_shared_tasks
+from costage.broker.storage.task_runs import reopen_unknown_writers
 from costage.broker.tape.catalog_changes import update_replaced_inputs
 from costage.model.errors import (
     AccessDeniedError,
@@ -44,7 +44,15 @@ from costage.model.paths import get_job_output_directory
 from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
-from costage.model.tasks import count_finished_tasks, count_tasks, list_unfinished_tasks, reopen_tasks
+from costage.model.tasks import (
+    count_finished_tasks,
+    count_tasks,
+    find_rerun_refusal,
+    get_unfinished_tasks,
+    list_unfinished_tasks,
+    reopen_tasks,
+    unite_task_sets,
+)
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import (
     CancelJob,
@@ -299,13 +307,16 @@ class JobRequests:
         require_stopped_workers(self._context, now, job, status)
         self._check_queue_length(job.user)
         last_attempt = max(self._find_last_saving_attempt(job), status.last_lost_attempt, status.attempt)
-        attribute_replaced_files(self._context, job, status)
-        status = reopen_shared_tasks(self._context.namespace, job, reopen_tasks(job, status, status.removed_tasks))
+        status = reopen_unknown_writers(self._context.namespace, job, reopen_tasks(job, status, status.removed_tasks))
         job, status = update_replaced_inputs(self._context.namespace, job, status)
+        # The side effect of a task that the exclusion drops would pass for a part of the result.
+        rerun_tasks = get_unfinished_tasks(job, status)
         if request.exclude:
             job, status = exclude_files(self._context.namespace, identity, job, status, request.exclude, last_attempt)
-        require_unread_outputs(self._context, job, status)
         job = change_resources(self._context, job, request.resources)
+        if refusal := find_rerun_refusal(job, status, unite_task_sets(rerun_tasks, get_unfinished_tasks(job, status))):
+            raise ConflictError(refusal)
+        require_unread_outputs(self._context, job, status)
         check_access(self._context.namespace, self._index, identity, job)
         check_output_size(self._context, job)
         if job.file_ids and request.resources != ResourceChanges():

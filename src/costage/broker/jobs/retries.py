@@ -8,7 +8,6 @@ from msgspec.structs import asdict, replace
 
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.specs import count_worker_slots, validate_spec
-from costage.broker.storage.shared_files import select_updated_outputs
 from costage.broker.tape.catalog_changes import get_file_sizes
 from costage.model.errors import ConflictError, PathNotFoundError, UsageError
 from costage.model.identity import Identity
@@ -29,16 +28,19 @@ from costage.model.tasks import (
 )
 from costage.model.units import format_duration
 from costage.protocol.job_api import ResourceChanges
+from costage.store.job_outputs import require_unchanged_inputs
 from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT, Namespace
+from costage.store.output_names import select_rerun_outputs
 
 
 def require_unread_outputs(context: BrokerContext, job: Job, status: JobStatus) -> None:
-    """Raise if the retry would move aside an input of a running job."""
-    indexes = {None, *list_unfinished_tasks(job, status), *job.excluded_tasks}
+    """Raise if the retry would move aside an input of a running job, or keep data of an excluded file in the result."""
     directory = get_job_output_directory(job.user, job.job_id)
     outputs = list(itertools.islice(context.namespace.iterate_outputs(directory), MAX_SCANNED_ENTRY_COUNT))
-    paths = {each.file_id: each.path for each in outputs if each.job_id == job.job_id and each.task_index in indexes}
-    paths |= {each.file_id: each.path for each in select_updated_outputs(job, status, outputs)}
+    paths = {each.file_id: each.path for each in select_rerun_outputs(job, status, outputs)}
+    for output in outputs if status.appending_tasks else ():
+        if output.file_id not in paths:
+            require_unchanged_inputs(job, output)
     for reader_id, reader in context.state.job_statuses.items() if paths else ():
         if reader.state is JobState.RUNNING and (file_ids := paths.keys() & context.state.jobs[reader_id].file_ids):
             raise ConflictError(f"{paths[min(file_ids)]} is an input of job {reader_id}: retry when that has ended")

@@ -22,7 +22,7 @@ from costage.broker.recovery.labels import decode_marker, encode_marker
 from costage.broker.recovery.layouts import HeldBlocks, find_layout, infer_holdings, is_piece_in_layout
 from costage.broker.recovery.names import assign_name, build_output, find_output, list_conflicts, parse_manifest
 from costage.broker.request_guard import RECEIPT_RETENTION
-from costage.broker.storage.shared_files import record_removed_results
+from costage.broker.storage.task_runs import record_removed_results
 from costage.model.config import ClusterConfig, load_config
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.file_table import FileTable, ReplicaColumns

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
-from costage.broker.storage.shared_files import record_removed_results
+from costage.broker.storage.task_runs import derive_task_runs, record_removed_results
 from costage.model.errors import (
     AccessDeniedError,
     ConflictError,
@@ -28,6 +28,8 @@ from costage.model.paths import (
 from costage.model.patterns import may_select_path
 from costage.model.records import Dataset, DiscardedResult, Output, Upload
 from costage.model.segments import JOB_HISTORY_RETENTION, SegmentKind
+from costage.model.tasks import count_tasks, encode_task_set, subtract_task_set
+from costage.protocol.upload_api import UploadSpec
 from costage.protocol.user_api import (
     ABSENT_CONTENT_ID,
     DiscardResult,
@@ -37,7 +39,8 @@ from costage.protocol.user_api import (
     RemoveOutputs,
     RenameOutput,
 )
-from costage.store.output_names import check_output_name, select_superseded_outputs
+from costage.store.job_outputs import find_writer_tasks
+from costage.store.output_names import check_output_name, is_superseded
 
 MAX_DATASET_SPEC_SIZE = 500_000
 """The total length of the paths of one user's named datasets, which live in etcd."""
@@ -54,6 +57,13 @@ def get_fallback_path(owner: str, content_id: int, path: str) -> str:
 def survives_replacement(output: Output, writer: Identity | Upload) -> bool:
     """A retry never deletes what an earlier attempt has saved."""
     return writer.job_id is not None and output.job_id == writer.job_id and output.attempt < writer.attempt
+
+
+def has_equal_bytes(output: Output, other: Output | UploadSpec) -> bool:
+    return bool(output.size and output.content_hash) and (output.size, output.content_hash) == (
+        other.size,
+        other.content_hash,
+    )
 
 
 def find_first_run(identity: Identity, task_index: int | None, run_index: int, output: Output | None) -> int:
@@ -90,11 +100,28 @@ class OutputNames:
 
     def has_other_tasks_data(self, identity: Identity, task_index: int | None, output: Output) -> bool:
         """Return whether `output` holds a part of the job's result that a task other than `task_index` has saved."""
+        state = self._context.state
         # An empty file, such as a lock or a marker, holds no result.
-        if task_index is None or not identity.job_id or output.job_id != identity.job_id or not output.size:
+        if task_index is None or not (job := state.jobs.get(identity.job_id or 0)) or not output.size:
             return False
-        has_other_writer = output.has_several_writers or output.task_index not in (None, task_index)
-        return has_other_writer and not select_superseded_outputs(self._context.state, identity.job_id, [output])
+        if output.task_runs:
+            tasks = find_writer_tasks(output, job.job_id, count_tasks(job)) or b""
+            has_other_writer = bool(
+                subtract_task_set(tasks, encode_task_set([task_index] * (task_index in range(count_tasks(job)))))
+            )
+        else:
+            is_other_task = output.has_several_writers or output.task_index not in (None, task_index)
+            has_other_writer = output.job_id == job.job_id and is_other_task
+        return has_other_writer and not is_superseded(state, job.job_id, output)
+
+    def share_equal_output(self, identity: Identity, output: Output, replaced: Output) -> Output:
+        """Return `output` as the result of the writers of `replaced` too, which has the same bytes."""
+        first_run_index = find_first_run(identity, output.task_index, output.first_run_index, replaced)
+        output = replace(output, first_run_index=first_run_index)
+        if not self.has_other_tasks_data(identity, output.task_index, replaced):
+            return output
+        task_runs = derive_task_runs(self._context, output, replaced, has_own_data=True)
+        return replace(output, has_several_writers=True, task_runs=task_runs)
 
     def check_run_overwrite(self, identity: Identity, task_index: int | None, run_index: int, replaced: Output) -> None:
         """Raise if the caller would destroy the data of another task, or of an earlier run in the job's directory."""
@@ -108,7 +135,11 @@ class OutputNames:
 
     def check_task_overwrite(self, identity: Identity, task_index: int | None, replaced: Output) -> None:
         if self.has_other_tasks_data(identity, task_index, replaced):
-            writers = "several tasks" if replaced.has_several_writers else f"task {replaced.task_index}"
+            writers = (
+                "several writers"
+                if replaced.has_several_writers or replaced.task_runs
+                else f"task {replaced.task_index}"
+            )
             raise TaskOverwriteError(
                 f"{replaced.path}: task {task_index} would overwrite, rename or remove the output of {writers}; "
                 "use {index} in the name"
@@ -276,7 +307,9 @@ class OutputNames:
         self.check_task_overwrite(identity, request.task_index, output)
         replaced = self.check_name(identity, new_path, request.overwrite)
         self.check_version(new_path, request.expected_target_id)
-        if replaced:
+        if replaced and identity.job_id and has_equal_bytes(replaced, output):
+            output = self.share_equal_output(identity, output, replaced)
+        elif replaced:
             task_index = output.task_index if request.task_index is None else request.task_index
             self.check_run_overwrite(identity, task_index, request.run_index, replaced)
         if (parse_job_output_path(new_path)[0] or 0) != output.job_id:

@@ -9,13 +9,19 @@ from msgspec.structs import replace
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.request_guard import RECEIPT_RETENTION
 from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
-from costage.broker.storage.outputs import OutputNames, find_first_run, get_fallback_path, survives_replacement
+from costage.broker.storage.outputs import (
+    OutputNames,
+    find_first_run,
+    get_fallback_path,
+    has_equal_bytes,
+    survives_replacement,
+)
 from costage.broker.storage.quotas import get_output_quota, get_present_quota
-from costage.broker.storage.shared_files import (
+from costage.broker.storage.task_runs import (
+    check_task_update,
     derive_task_runs,
     record_removed_results,
-    record_shared_file,
-    require_counted_base,
+    record_side_effect,
 )
 from costage.model.attempts import is_attempt_running
 from costage.model.checksums import parse_checksum
@@ -49,6 +55,11 @@ from costage.protocol.upload_api import (
 )
 
 _EXPIRY_INTERVAL = 1.0
+
+
+def _differs_from_base(request: CommitUpload, base: Output) -> bool:
+    hashes = {request.spec.content_hash, base.content_hash} - {0}
+    return len(hashes) > 1 or (request.spec.size, parse_checksum(request.checksum)) != (base.size, base.checksum)
 
 
 class UploadManager:
@@ -151,10 +162,13 @@ class UploadManager:
         """Raise unless the upload may get the name `path`; return the output that it would replace."""
         self._context.namespace.pending_names.check_path(path)
         self._names.check_version(path, spec.expected_content_id)
-        replaced = self._names.check_name(identity, path, spec.overwrite)
-        if replaced and spec.is_update:
-            require_counted_base(self._context, identity, spec, replaced)
-        elif replaced and not spec.is_staged:  # A publication moves the replaced version aside.
+        existing = self._context.namespace.get_output(path)
+        is_equal = bool(existing and identity.job_id and has_equal_bytes(existing, spec))
+        is_accepted = is_equal and spec.accepts_equal_output and bool(existing and existing.job_id == identity.job_id)
+        replaced = self._names.check_name(identity, path, spec.overwrite or is_accepted)
+        if replaced and spec.is_update and not is_equal:
+            check_task_update(self._context.state, identity, spec.task_index, replaced)
+        elif replaced and not (is_equal or spec.is_staged):  # A publication moves the replaced version aside.
             self._names.check_run_overwrite(identity, spec.task_index, spec.run_index, replaced)
         return replaced
 
@@ -288,6 +302,8 @@ class UploadManager:
                 self._check_quota(upload, replaced)
             replicas = [self._find_written_replica(upload, location, request) for location in request.replicas]
         base = replaced if request.spec.is_update else None
+        is_equal = bool(replaced and has_equal_bytes(replaced, request.spec))
+        is_changed = base is not None and _differs_from_base(request, base)
         output = replace(
             output,
             # The resulting label tells a recovery that the commit succeeded.
@@ -296,11 +312,14 @@ class UploadManager:
             has_several_writers=bool(
                 replaced and self._names.has_other_tasks_data(identity, request.spec.task_index, replaced)
             ),
-            task_runs=derive_task_runs(context, output, base) if base else (),
+            task_runs=derive_task_runs(context, output, base, has_own_data=is_changed) if base else (),
+            content_hash=request.spec.content_hash,
             is_job_result=job.spec.kind is JobKind.COMPUTE if job else None,
             inherited_results=context.namespace.derive_inherited_results(base, output.job_id) if base else (),
             first_run_index=find_first_run(identity, request.spec.task_index, request.spec.run_index, base),
         )
+        if replaced and is_equal and not (base or upload.is_staged):
+            output = self._names.share_equal_output(identity, output, replaced)
         if replaced and replaced.size and not output.size:
             record_removed_results(context, now, identity, [replaced])
         state = UploadState.STAGED if upload.is_staged else UploadState.COMMITTED
@@ -308,8 +327,9 @@ class UploadManager:
         for replica in replicas:
             context.apply(replica)
         if not upload.is_staged:
+            if base and is_changed:
+                record_side_effect(context, output, base)
             if replaced:
-                record_shared_file(context, output, replaced)
                 self._names.retire_output(now, identity, replaced)
             context.apply(output)
         return output

@@ -22,7 +22,6 @@ from costage.model.errors import ConflictError, UsageError
 from costage.model.paths import is_output_path, normalize_path
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import Buffer
-from costage.protocol.checkpoints import record_access, record_lookup
 from costage.protocol.user_api import build_incomplete_error
 
 _MAX_CONTEXT_COUNT = 64
@@ -84,9 +83,6 @@ class InputFile(io.BufferedIOBase):
         self._attach_to_process()
         self.size = self._file.source.size
         self.is_complete = self._file.is_complete
-        if (task := self._file.checkpoint_task) and task == (session.job_id, session.get_task_index()):
-            record_lookup(self.name, task[1])
-            record_access(self.name, task[1], "open")
 
     def __reduce__(self) -> tuple[Any, ...]:
         self._check_open()

@@ -53,7 +53,6 @@ class RemoteFile:
     """Set once the file is located, or has an `error`. An open clears it to confirm an old lookup."""
     lease: OutputLease | None = None
     is_complete: bool = True
-    checkpoint_task: tuple[int, int] | None = None
     is_reserved: bool = True
     """Whether waits for the file count against the job's reservation."""
     error: CostageError | None = None
@@ -273,7 +272,6 @@ class Locator:
         max_age = _MAX_PROVISIONAL_LOCATION_AGE if located.is_provisional else _MAX_LOCATION_AGE
         file.expires_at = time.monotonic() + min(lifetime / 2, max_age)
         file.is_complete, file.is_reserved = located.is_complete, located.is_reserved
-        file.checkpoint_task = located.checkpoint_task
         file.requires_current_state = time.monotonic() - file.source.blocked_at < _BLOCKED_TIME
         file.wait_reason, file.estimated_wait = located.wait_reason, located.estimated_wait
         return IntegrityError(located.failure) if located.failure else None

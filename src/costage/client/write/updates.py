@@ -16,7 +16,6 @@ from costage.model.errors import PathNotFoundError, VersionConflictError
 from costage.model.imports import deferred_import_lock
 from costage.model.records import OpenWriters, Output
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.checkpoints import ignore_reads, record_access
 from costage.protocol.unfinished_outputs import is_output_marked, remove_own_marker
 from costage.protocol.upload_api import CheckOutputName
 from costage.protocol.user_api import ABSENT_CONTENT_ID, StatPath
@@ -39,7 +38,7 @@ class UpdateUploader(Uploader):
     awaits_exit_status = False
     has_diverged = False
     """The output has bytes that the local file lacks."""
-    was_read = _has_recorded_read = False
+    was_read = False
     _base_size = _replaced_size = 0
     """The size of the base version, and that of its prefix which writes have replaced."""
 
@@ -56,9 +55,7 @@ class UpdateUploader(Uploader):
         self._written_extents: list[tuple[int, int]] = []
 
     def record_read(self) -> None:
-        if not self._has_recorded_read:
-            record_access(self.path, self._task_index, "read")
-        self.was_read = self._has_recorded_read = True
+        self.was_read = True
 
     def record_write(self, offset: int, length: int) -> None:
         """A task that replaces every byte of an unread base overwrites it, which the broker must check as such."""
@@ -108,7 +105,6 @@ class UpdateUploader(Uploader):
         session.allow_incomplete |= allow_incomplete
         with contextlib.ExitStack() as stack:
             stack.callback(expects_replacement.reset, expects_replacement.set(True))
-            stack.enter_context(ignore_reads())
             while True:
                 target.truncate(target.seek(0))
                 try:

@@ -34,7 +34,6 @@ from costage.model.records import OpenWriters, Output, ReplicaLocation, ServerSt
 from costage.model.striping.geometry import count_blocks, get_block_extent
 from costage.model.striping.tags import TaggedBlock, tag_block
 from costage.protocol.block import PieceKey
-from costage.protocol.checkpoints import has_ignored_checkpoints, record_access
 from costage.protocol.conditions import Condition
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.protocol.unfinished_outputs import remove_own_marker, unmark_output
@@ -77,6 +76,7 @@ class _Source:
             hasher.update(data)
             self._block_hashes.append(xxh3_64_intdigest(data))
         self.checksum = hasher.get_checksum()
+        self.content_hash = xxh3_64_intdigest(b"".join(each.to_bytes(8) for each in self._block_hashes))
 
     def read_data(self, number: int) -> bytes:
         offset, length = get_block_extent(self.size, number)
@@ -113,7 +113,7 @@ class Uploader:
         self.timeout = timeout
         self.expected_content_id: int | None = None
         """If set, a save raises VersionConflictError unless it replaces this version. Each save advances it."""
-        self.discards_unread_bytes = False
+        self.discards_unread_bytes = self.accepts_equal_output = False
         self.is_fenced = False
         """A copy has taken over, so this uploader must start no commit that the copy does not know of."""
         self._session = session
@@ -156,7 +156,6 @@ class Uploader:
 
         With `may_only_read`, the caller handles a refusal: Fortran opens each input with O_RDWR first.
         """
-        record_access(self.path, self._task_index, "change")
         request = CheckOutputName(self.path, self._overwrite, allows_stale_success=True)
         recorder = contextlib.nullcontext() if may_only_read else self._record_refusal()
         with contextlib.suppress(UnavailableError), recorder:
@@ -188,7 +187,8 @@ class Uploader:
                 spec,
                 task_index=self._task_index,
                 run_index=self._run_index,
-                ignores_checkpoints=self.expected_content_id is not None and has_ignored_checkpoints(self._task_index),
+                content_hash=0 if self._task_index is None else source.content_hash,
+                accepts_equal_output=self.accepts_equal_output,
                 is_staged=self._is_staged,
                 expected_content_id=self.expected_content_id,
                 discards_unread_bytes=self.discards_unread_bytes,
@@ -237,7 +237,6 @@ class Uploader:
 
     def _record_commit(self, output: Output) -> None:
         self._committed_output = output
-        record_access(self.path, self._task_index, "change")
         if output.is_complete:
             if self.expected_content_id is None or self.discards_unread_bytes:
                 unmark_output(output.path, self.marker_index)
