@@ -1,0 +1,1 @@
+"""Paced sparse scans, which are the hardest readers of the main benchmark."""
