@@ -23,6 +23,7 @@ def main() -> None:
     parser.add_argument("--file-size", type=parse_size, default="500MB")
     parser.add_argument("--span-rate", type=float, default=500e6, help="of all workers together, in bytes a second")
     parser.add_argument("--run-time", type=float, default=16.0, help="0 for a single pass over each file")
+    parser.add_argument("--keep-pages", action="store_true", help="do not evict the pages behind a scan")
     parser.add_argument("--no-slow-disk", action="store_true")
     parser.add_argument("--directory", type=Path, default="/dev/shm", help="for the disks' images")
     arguments = parser.parse_args()
@@ -36,6 +37,7 @@ def main() -> None:
             arguments.site,
             not arguments.no_slow_disk,
             run_time=max(arguments.run_time, sys.float_info.epsilon),
+            keeps_pages=arguments.keep_pages,
         )
         for interface in arguments.interfaces
         for coverage in arguments.coverages

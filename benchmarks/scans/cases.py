@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import os
 import random
 import statistics
 import threading
@@ -41,6 +42,8 @@ class Case(NamedTuple):
     files_per_worker: int = 2
     run_time: float = 16.0
     """Decides the number of passes over the files."""
+    keeps_pages: bool = False
+    """Whether a pass finds the pages of the previous one in the page cache."""
 
 
 @contextmanager
@@ -55,6 +58,7 @@ def start_cache(dataset: Dataset, disk_count: int, directory: Path) -> Iterator[
 
 
 def _run_job(job: JobFile, case: Case) -> tuple[list[WorkerResult], list[tracing.Trace]]:
+    os.environ[tracing.KEEP_PAGES_VARIABLE] = "1" * case.keeps_pages
     options = {"files_per_task": 1} if case.has_tasks else {}
     handle = submit_workers(costage.Client(), job, site=case.site, workers=case.worker_count, time="10m", **options)
     if (status := handle.wait(cluster.TIMEOUT)).state != "completed":

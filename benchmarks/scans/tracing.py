@@ -10,6 +10,8 @@ import msgspec
 from benchmarks.goodput import worker
 from benchmarks.goodput.access import Ranges
 
+KEEP_PAGES_VARIABLE = "SCANS_KEEP_PAGES"
+
 
 class Request(msgspec.Struct):
     start_time: float
@@ -54,4 +56,5 @@ def load_api(job: worker.JobFile) -> worker.OpenFunction:
 
 
 def load_mount(job: worker.JobFile) -> worker.OpenFunction:
-    return _trace_requests(worker.load_mount(job))
+    """`run_worker` evicts the pages behind a scan only for the `MountedFile` of its own module, which is `__main__`."""
+    return _trace_requests((worker if os.environ.get(KEEP_PAGES_VARIABLE) else sys.modules["__main__"]).load_mount(job))

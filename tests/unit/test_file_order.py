@@ -34,6 +34,12 @@ def test_second_pass_predicts_further_ones_and_as_many_in_the_next_task(order):
     assert (order.predict_repetition("/c", is_likely=True), order.predict_next_path("/c")) == (None, "/d")
 
 
+def test_second_announcement_of_a_task_only_adds_its_successor(order):
+    scan_files(order, "/a", "/b", "/a")
+    order.add_sequence(["/a", "/b"], ["/d"])
+    assert not order.knows_pass_count and order.get_next_path("/b") == "/d"
+
+
 def test_task_with_a_single_pass_ends_the_prediction_of_repetitions(order):
     scan_files(order, "/a", "/b")
     order.add_sequence(["/c"], ["/d"])

@@ -181,12 +181,22 @@ def test_vector_read_that_starts_before_the_scan_and_ends_after_it(session):
 class EvictingSink:
     """Accepts all blocks, and keeps none."""
 
-    def __init__(self, executor):
-        self.executor, self.end_offset = executor, 0
+    def __init__(self):
+        self.offers, self.has_pins, self.successors = {}, False, []
 
-    def store_block(self, scan, offset, data, lead, on_store):
-        self.end_offset = offset + len(data)
-        return bool(self.executor.submit(on_store))
+    def create_sink(self, *_):
+        self.successors.append(EvictingSink())
+        return self.successors[-1]
+
+    def store_block(self, scan, offset, data, lead, *, is_pinned=False):
+        self.offers[offset // BLOCK_SIZE] = is_pinned
+        self.has_pins |= is_pinned
+
+    def unpin_blocks(self):
+        self.has_pins = False
+
+    def discard_blocks(self, end):
+        pass
 
     def take_stored_size(self, start, end):
         return 0
@@ -200,17 +210,77 @@ def new_process(session, monkeypatch):
     return file_module._process_state.get_context(session)
 
 
-def test_sink_extends_the_read_ahead_past_the_budget_and_may_lose_blocks(session, new_process):
-    with ThreadPoolExecutor(1) as executor, open_input(session, "/data/large", timeout=20) as file:
-        file.attach_sink(sink := EvictingSink(executor))
+@pytest.fixture
+def reserved_process(session, new_process, monkeypatch):
+    """The same in a job that has reserved `/data/large` at 50 MB/s. Its predictions do not expire."""
+    context, read_ahead = new_process
+    read_ahead.budget = BlockBudget(4 * WORKER_BUDGET)
+    monkeypatch.setitem(session.files, "/data/large", replace(session.files["/data/large"], is_reserved=True))
+    monkeypatch.setattr("costage.client.read.read_ahead.LOAD_AHEAD_TIME", 60.0)
+    context.monitor = unittest.mock.MagicMock(rate=50e6, round_trip=0.0, version=-1, compute_slack=lambda size: 0.0)
+    return read_ahead
+
+
+def scan_sparsely(file, start=5000, end=40 * BLOCK_SIZE):
+    for offset in range(start, end, 300_000):
+        assert file.pread(offset, 100_000) == CONTENT[offset : offset + 100_000]
+
+
+def test_blocks_that_a_sink_has_lost_come_from_the_buffer(session, new_process):
+    with open_input(session, "/data/large", timeout=20) as file:
+        file.attach_sink(sink := EvictingSink())
         chunks = [file.read(3 * BLOCK_SIZE)]
-        wait_until(lambda: sink.end_offset >= 24 * BLOCK_SIZE)
+        wait_until(lambda: 5 in sink.offers)
+        buffered_block = file._stream.window.find_block(5)
+        assert file.pread_chunks(5 * BLOCK_SIZE, BLOCK_SIZE)[0] is buffered_block
         assert new_process[1].budget.free_size >= 0
         chunks += iter(lambda: file.read(100_000), b"")
     assert b"".join(chunks) == CONTENT
 
 
-def test_first_read_of_a_task_and_of_a_third_pass_needs_no_server(session, new_process, monkeypatch):
+def test_next_pass_is_pinned_only_behind_the_reader_and_until_it_starts(session, reserved_process, monkeypatch):
+    monkeypatch.setattr("costage.client.read.window._CLUSTER_SIZE", 10 * BLOCK_SIZE)
+    announce_files(session, ["/data/large"], [], (factory := EvictingSink()).create_sink)
+    wait_until(lambda: reserved_process.predicted_windows)
+    with open_input(session, "/data/large", timeout=20) as file:
+        file.attach_sink(EvictingSink())
+        scan_sparsely(file, end=25 * BLOCK_SIZE)
+        (sink,) = wait_until(lambda: factory.successors[0].successors)
+        wait_until(lambda: 5 in sink.offers)
+        assert max(sink.offers) < 15 and all(sink.offers.values())
+        scan_sparsely(file, start=25 * BLOCK_SIZE)
+    with open_input(session, "/data/large", timeout=20) as file:
+        file.attach_sink(EvictingSink())
+        assert sink.has_pins
+        scan_sparsely(file, end=BLOCK_SIZE)
+        wait_until(lambda: 39 in sink.offers)
+        assert not sink.has_pins
+
+
+def test_next_task_is_buffered_although_the_first_may_repeat_its_file(session, reserved_process):
+    def find_window(path):
+        return next(
+            (each for file, each in reserved_process.predicted_windows.copy().items() if file.path == path), None
+        )
+
+    session.store_file("/data/next", CONTENT)
+    session.files["/data/next"] = replace(session.files["/data/next"], is_reserved=True)
+    announce_files(session, ["/data/large"], ["/data/next"], (factory := EvictingSink()).create_sink)
+    wait_until(lambda: find_window("/data/large"))
+    with open_input(session, "/data/large", timeout=20) as file:
+        file.attach_sink(EvictingSink())
+        scan_sparsely(file)
+        first_block = wait_until(lambda: (window := find_window("/data/next")) and window.find_block(0))
+        assert find_window("/data/large")
+    announce_files(session, ["/data/next"], [], factory.create_sink)
+    wait_until(lambda: len(factory.successors) == 2 and 0 in factory.successors[1].offers)
+    assert not find_window("/data/large")
+    with open_input(session, "/data/next", timeout=20) as file:
+        file.attach_sink(EvictingSink())
+        assert file.pread_chunks(0, BLOCK_SIZE)[0] is first_block
+
+
+def test_first_read_of_a_task_and_of_a_third_pass_needs_no_server(session, reserved_process):
     def read_predicted_file():
         window = wait_until(lambda: next(iter(read_ahead.predicted_windows.values()), None))
         first_block = wait_until(lambda: window.find_block(0))
@@ -219,13 +289,7 @@ def test_first_read_of_a_task_and_of_a_third_pass_needs_no_server(session, new_p
             assert file.pread_chunks(0, BLOCK_SIZE)[0] is first_block
             assert b"".join(iter(lambda: file.read(BLOCK_SIZE), b"")) == CONTENT
 
-    context, read_ahead = new_process
-    read_ahead.budget = BlockBudget(WORKER_BUDGET)
-    monkeypatch.setitem(session.files, "/data/large", replace(session.files["/data/large"], is_reserved=True))
-    monkeypatch.setattr("costage.client.read.read_ahead.LOAD_AHEAD_TIME", 60.0)
-    context.monitor = unittest.mock.MagicMock(rate=50e6, round_trip=0.0, version=-1, compute_slack=lambda size: 0.0)
-    sink = types.SimpleNamespace(store_block=lambda *_: True, take_stored_size=lambda *_: 0)
-    sink.create_sink = lambda *_: sink
+    read_ahead, sink = reserved_process, EvictingSink()
     announce_files(session, ["/data/large"], [], sink.create_sink)
     read_predicted_file()
     with open_input(session, "/data/large") as file:

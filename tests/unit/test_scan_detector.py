@@ -70,8 +70,9 @@ def test_reads_that_are_several_seeks_apart_are_no_scan():
 @pytest.mark.parametrize("coverage", [0.1, 0.35, 1.0])
 def test_holes_in_the_page_cache_keep_the_scan_near_its_reader_with_few_requests(coverage):
     def store_pages(pages):
-        hole_sizes.update([divmod(pages.offset, BLOCK_SIZE)])
-        sink.record_range(pages.offset, pages.offset + len(pages.data))
+        if pages.data:
+            hole_sizes.update([divmod(pages.offset, BLOCK_SIZE)])
+            sink.record_range(pages.offset, pages.end)
 
     detector, hole_sizes, block = ScanDetector(FILE_SIZE), {}, bytes(BLOCK_SIZE)
     sink = PageCacheSink(SimpleNamespace(store_pages=store_pages), "/data/a", 1, FILE_SIZE)
@@ -85,7 +86,7 @@ def test_holes_in_the_page_cache_keep_the_scan_near_its_reader_with_few_requests
         detector.record_access(0.0, Access(offset, offset + length, length), blocks[0] < stored_count, unseen_span)
         assert not stored_count or stored_count - blocks[0] >= 30
         while detector.scan and stored_count < blocks[0] + 96:
-            sink.store_block(detector.scan, stored_count * BLOCK_SIZE, block, 95 * BLOCK_SIZE, lambda: None)
+            sink.store_block(detector.scan, stored_count * BLOCK_SIZE, block, 95 * BLOCK_SIZE)
             stored_count += 1
     assert request_count < len(ranges) / 8
     assert detector.scan.coverage == pytest.approx(coverage, rel=0.4)

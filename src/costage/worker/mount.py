@@ -20,6 +20,8 @@ MAX_MOUNT_RATE = 50e6
 MOUNT_PREFIX = "costage-mount-"
 UNMOUNT_TIMEOUT = 5.0
 _POLL_INTERVAL = 0.005
+_MALLOC_TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x4000000:glibc.malloc.mmap_threshold=0x2000000"
+"""Keep freed blocks, in huge pages. Returning them to the kernel holds the GIL for several ms, while readers wait."""
 
 
 class Mount:
@@ -29,6 +31,7 @@ class Mount:
         # Not in the job directory: its recursive removal would enter a stale mount and remove the user's outputs.
         self.directory = tempfile.mkdtemp(prefix=MOUNT_PREFIX)
         self._log_path = log_path
+        environment = {"GLIBC_TUNABLES": _MALLOC_TUNABLES} | environment
         with log_path.open("wb") as log:
             arguments = [sys.executable, "-I", "-m", "costage", "mount", self.directory, *options]
             self._process = subprocess.Popen(

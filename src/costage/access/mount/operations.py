@@ -27,6 +27,7 @@ from costage.access.mount.tasks import follow_task_starts
 from costage.access.mount.tree import Tree
 from costage.client.client import Client
 from costage.client.queries import run_query
+from costage.client.read.budget import MOUNT_BUDGET, set_min_default_budget
 from costage.client.read.file import announce_files
 from costage.client.reservation_monitor import get_monitor
 from costage.model.errors import ConflictError, PathNotFoundError
@@ -64,6 +65,7 @@ def serve_mount(
     """Mount the cluster's namespace on `directory`, and return when it is unmounted."""
     monitor = get_monitor(client.session)
     monitor.start_mount_heartbeat()
+    set_min_default_budget(MOUNT_BUDGET)
     page_cache = PageCache(directory)
     pending_saves.is_awaited_by_supervisor = bool(shares)
     nodes, identity = NodeTable(), run_query(client.session, GetIdentity(), "/")

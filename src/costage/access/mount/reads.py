@@ -81,7 +81,7 @@ class FileReads:
     def read_requested_pages(self, request: FuseRequest, offset: int, length: int) -> Reply:
         """Answer a READ of `REQUESTER_HANDLE_ID`."""
         entry = self._nodes.get_node(request.node_id).entry
-        return [self._page_cache.read_pages(entry.content_id, offset, min(length, entry.size - offset))]
+        return self._page_cache.read_pages(entry.content_id, offset, min(length, entry.size - offset))
 
     def read_handle(self, request: FuseRequest, handle: Handle, offset: int, length: int) -> Reply:
         node = handle.node

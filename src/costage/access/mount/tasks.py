@@ -1,5 +1,6 @@
 """Prepares a job's mount for each task that its supervisor starts, and for the one after it."""
 
+import itertools
 import threading
 
 import msgspec
@@ -30,6 +31,9 @@ def follow_task_starts(session: Session, tree: Tree, page_cache: PageCache) -> N
                 # Otherwise the lookup of an output would need an etcd quorum.
                 tree.load_inputs(list(filter(is_output_path, start.paths)))
                 announce_files(session, start.paths, start.next_paths, page_cache.create_sink)
+                # Otherwise a task's first open asks the agent about each component of its path.
+                archive_paths = list(itertools.filterfalse(is_output_path, start.paths + start.next_paths))
+                threading.Thread(target=tree.preload_inputs, args=[archive_paths], daemon=True).start()
                 replies.write(b"\n")
 
     threading.Thread(target=prepare_tasks, name="costage-tasks", daemon=True).start()

@@ -30,6 +30,7 @@ from costage.protocol.user_api import (
     MAX_LOCATE_PATH_COUNT,
     DiscardResult,
     Entry,
+    LocatedFile,
     LocateFiles,
     RemoveOutput,
     RenameOutput,
@@ -66,15 +67,25 @@ class Tree:
         """Describe a job's inputs, which cannot change while it runs, so that no outage delays their lookups."""
         for start in range(0, len(paths), MAX_LOCATE_PATH_COUNT):
             request = LocateFiles(paths[start : start + MAX_LOCATE_PATH_COUNT], self._client.session.site)
-            for file in run_query(self._client.session, request, paths[start]).files:
-                self._input_entries[file.path] = Entry(
-                    file.path,
-                    size=file.location.size,
-                    checksum=file.checksum,
-                    is_complete=file.is_complete,
-                    content_id=file.location.content_id,
-                )
-        for directory in set(map(posixpath.dirname, paths)):
+            self._record_inputs(run_query(self._client.session, request, paths[start]).files)
+
+    def preload_inputs(self, paths: list[str]) -> None:
+        """Like `load_inputs`, but no worker waits for it, and a failure only leaves the work to the lookups."""
+        if paths := [path for path in paths if path not in self._input_entries][:MAX_LOCATE_PATH_COUNT]:
+            with contextlib.suppress(CostageError):
+                request = LocateFiles(paths, self._client.session.site)
+                self._record_inputs(self._client.session.call(request, timeout=_CONFIRMATION_TIMEOUT).files)
+
+    def _record_inputs(self, files: list[LocatedFile]) -> None:
+        for file in files:
+            self._input_entries[file.path] = Entry(
+                file.path,
+                size=file.location.size,
+                checksum=file.checksum,
+                is_complete=file.is_complete,
+                content_id=file.location.content_id,
+            )
+        for directory in {posixpath.dirname(file.path) for file in files}:
             while directory not in self._input_entries:
                 self._input_entries[directory] = Entry(directory, is_directory=True)
                 directory = posixpath.dirname(directory)

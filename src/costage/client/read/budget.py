@@ -8,13 +8,23 @@ from costage.model.errors import UsageError
 from costage.model.units import parse_size
 
 WORKER_BUDGET = 128 << 20
+MOUNT_BUDGET = 512 << 20
+"""One second of a scan that reads a tenth of its file at 50 MB/s, since a mount fetches the gaps too."""
 IDLE_TIME = 5.0
 """A stream that was not read for this long yields all of its memory to others."""
+
+_min_default_size = 0
+
+
+def set_min_default_budget(size: int) -> None:
+    """Call it before this process opens a file."""
+    global _min_default_size
+    _min_default_size = size
 
 
 def get_budget_size() -> int:
     if not (text := os.environ.get("COSTAGE_READ_AHEAD")):
-        return WORKER_BUDGET * get_worker_thread_count()
+        return max(WORKER_BUDGET * get_worker_thread_count(), _min_default_size)
     try:
         return parse_size(text)
     except UsageError as error:
@@ -23,6 +33,7 @@ def get_budget_size() -> int:
 
 class BudgetHolder(Protocol):
     used_at: float
+    is_predicted: bool
 
     def shrink_window(self, size: int) -> None:
         """Release all but `size` bytes, and call `set_holding`."""
@@ -38,6 +49,12 @@ class BlockBudget:
         self.free_size += self._holdings.pop(holder, 0) - size
         if size:
             self._holdings[holder] = size
+
+    def compute_share(self, holder: BudgetHolder) -> int:
+        """Return the size that `holder` can count on: what is free, and what it and speculative holders have."""
+        return self.free_size + sum(
+            size for each, size in self._holdings.items() if each is holder or each.is_predicted
+        )
 
     def obtain_memory(self, now: float, holder: BudgetHolder, size: int, *, is_speculative: bool) -> int:
         """Return how many of `size` bytes `holder` may hold in total, after reclaiming memory from others.

@@ -32,16 +32,22 @@ class FileOrder:
         self._first_paths: dict[str, str] = {}
         """By the last path of the same share or task."""
         self._scanned_paths: set[str] = set()
+        self._task_paths: list[str] = []
         self.add_sequence(self._paths, [])
 
     @property
     def has_several_passes(self) -> bool:
         return max(self._pass_count, self._previous_pass_count) > 1
 
+    @property
+    def knows_pass_count(self) -> bool:
+        return bool(self._previous_pass_count)
+
     def add_sequence(self, paths: list[str], next_paths: list[str]) -> None:
         """Record the files of a worker's task, and of its next one. A known path gets no second predecessor."""
-        if self._scanned_paths:
+        if self._scanned_paths and paths != self._task_paths:
             self._pass_count, self._previous_pass_count, self._scanned_paths = 1, self._pass_count, set()
+        self._task_paths = paths
         if paths and get_worker_thread_count() == 1:
             self._first_paths[paths[-1]] = paths[0]
         for previous_path, path in itertools.pairwise(["", *paths, *next_paths]):
@@ -63,6 +69,9 @@ class FileOrder:
         """Return the first path of the pass that may follow `path`. `is_likely` decides while nothing is known."""
         is_expected = (is_likely or self.has_several_passes) and self._pass_count != self._previous_pass_count
         return self._first_paths.get(path) if is_expected else None
+
+    def get_next_path(self, path: str) -> str | None:
+        return self._next_paths.get(path)
 
     def predict_next_path(self, path: str) -> str | None:
         if self.has_several_passes and self._first_paths:

@@ -13,8 +13,7 @@ LOAD_AHEAD_TIME = 2.5
 _INITIAL_FETCH_TIME, _INITIAL_LOAD_TIME = 0.3, 0.6
 _MAX_LOAD_DISTANCES = (160 * BLOCK_SIZE, 512 * BLOCK_SIZE)
 """For a dense and for a very sparse scan. They bound the servers' memory."""
-_MAX_FETCH_DISTANCE = 384 * BLOCK_SIZE
-"""Only the page cache holds that much."""
+_MAX_FETCH_DISTANCE = 512 * BLOCK_SIZE
 _UNPACED_WINDOW_SIZE = 48 * BLOCK_SIZE
 """For a reader without a reservation. More would only push blocks out of the CPU's cache."""
 MAX_MEAN_GAP = 4 * BLOCK_SIZE

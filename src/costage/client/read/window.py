@@ -3,14 +3,13 @@
 import functools
 import math
 import threading
-from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
 from costage.client.interrupts import Event
 from costage.client.read.budget import BlockBudget
 from costage.client.read.context import ReadCall, ReadContext
 from costage.client.read.locations import RemoteFile
-from costage.client.read.scan import MAX_MEAN_GAP, Scan
+from costage.client.read.scan import Scan
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, count_blocks
 from costage.model.striping.tags import Buffer
 from costage.transfer.read.parts import WHOLE_BLOCK, Part, PartKey, Read
@@ -24,10 +23,11 @@ _MIN_DEFERRAL_RATE = 1.5e9
 """A faster reader waits for the I/O thread, and so verifies its blocks itself."""
 _FIRST_LOAD_LENGTH = 3
 """In stripes. All workers of a job start together, and whole runs would make the last of them wait for a second."""
-_EARLY_OFFER_COUNT = 32
+_MAX_SINK_LEAD = 192 * BLOCK_SIZE
+"""A sink gets its blocks from the buffer, so its lead only has to cover this process's own delays."""
+_CLUSTER_SIZE = 32 * BLOCK_SIZE
 """Covers a cluster of events, which a reader takes at once."""
-_HOLE_RETENTION_COUNT = 32
-"""A block that the sink lacks is kept until the reader is this many blocks past it."""
+_PINNED_SIZE = 3 * _CLUSTER_SIZE
 
 _Requests = list[tuple[PartKey, float]]
 
@@ -35,14 +35,16 @@ _Requests = list[tuple[PartKey, float]]
 class BlockSink(Protocol):
     """A cache from which the reader takes blocks without calling the stream."""
 
-    def store_block(
-        self, scan: Scan | None, offset: int, data: Buffer, lead: int, on_store: Callable[[], None]
-    ) -> bool:
-        """Offer a block of a window that ends `lead` past `scan`, without blocking. Return whether it takes all of it.
+    def store_block(self, scan: Scan | None, offset: int, data: Buffer, lead: int, *, is_pinned: bool = False) -> None:
+        """Offer a block of a window that ends `lead` past `scan`, without blocking.
 
-        `scan` is None before a program has started. If it takes any of it, another thread calls `on_store`
-        afterwards, in the order of the offers.
+        `scan` is None before a program has started. With `is_pinned`, the reader cannot evict the block.
         """
+
+    def discard_blocks(self, end: int) -> None:
+        """Do not store the offered blocks before the offset `end`."""
+
+    def unpin_blocks(self) -> None: ...
 
     def create_sink(self, path: str, content_id: int, size: int) -> "BlockSink":
         """Return the same cache for a file that is not open yet."""
@@ -68,6 +70,8 @@ class Target(NamedTuple):
     deadline_shift: float = 0.0
     unseen_span: int = 0
     """How far the reader of a sink has probably come since `time`. It adds to both distances."""
+    may_fetch: bool = True
+    """False while an earlier file of the scan lacks memory."""
 
     def get_deadline(self, offset: int) -> float:
         """The worker processes this read before it needs anything past it."""
@@ -101,11 +105,13 @@ class Window:
         """Only the I/O thread changes its parts, which are the buffer."""
         self.scan: Scan | None = None
         self.sink: BlockSink | None = None
-        self.releases_stored_blocks = False
         self.successor: Window | None = None
         self.is_predicted = is_predicted
         """Whether no handle has read from it yet."""
-        self.repeats_open_file = False
+        self.is_repetition = self.repeats_open_file = False
+        """Whether it is predicted for a further pass over a task's files, and over the file that is being read."""
+        self.is_announced = False
+        """Whether its file is the first of a task that has started."""
         self.max_size = file.source.size
         """Limits the read-ahead of an uncertain prediction."""
         self.used_at = 0.0
@@ -119,25 +125,20 @@ class Window:
         self._requested = range(0)
         self._charged = range(0)
         """The blocks charged to the budget: `_requested`, and the rest of its last stripe if memory allows."""
-        self._hole_blocks: dict[int, Buffer] = {}
-        """The offered blocks that the sink has not taken whole."""
-        self._loaded_end = self._offered_end = self._stored_end = 0
+        self._loaded_end = self._offered_end = 0
         self._waiters: dict[Event, int] = {}
         """The number of the block that each waiting thread needs."""
 
     @property
     def fetched_size(self) -> int:
-        return max(self._requested.stop, self._stored_end) * self.block_size
+        return self._requested.stop * self.block_size
 
     def has_block(self, number: int) -> bool:
-        return number in self._requested or number in self._hole_blocks
-
-    def has_released_block(self, number: int) -> bool:
-        return number < self._stored_end and not self.has_block(number)
+        return number in self._requested
 
     def find_block(self, number: int) -> Buffer | None:
         part = self.read.parts.get(self._get_key(number))
-        return (part and part.get_verified_data()) or self._hole_blocks.get(number)
+        return (part and part.get_verified_data()) or None
 
     def wait_for_block(self, call: ReadCall, number: int, unpredicted_size: int) -> Buffer | None:
         """Return None if the block is not in the window, or leaves it meanwhile."""
@@ -162,20 +163,29 @@ class Window:
         self._offer_blocks()
         if self.successor and self.successor.is_predicted:
             size = self.file.source.size
-            distance = target.fetch_distance if self.fetched_size >= size else -target.unseen_span
-            self.successor.move_window(
-                target._replace(offset=target.offset - size, position=target.position - size, fetch_distance=distance)
-            )
+            target = target._replace(offset=target.offset - size, position=target.position - size)
+            self.successor.move_window(target._replace(may_fetch=self.fetched_size >= size))
+
+    def replace_sink(self, sink: BlockSink | None) -> None:
+        """The next move offers all blocks to `sink`."""
+        self._release_sink()
+        self.sink, self._offered_end = sink, 0
 
     def shrink_window(self, size: int) -> None:
-        if (count := size // self.block_size - len(self._hole_blocks)) > 0:
+        if count := size // self.block_size:
             self._set_ranges(self._requested, self._charged[:count])
             self._send_requests([], [])
             return
-        self._target, self._hole_blocks = None, {}
-        self._loaded_end = self._offered_end = self._stored_end = 0
+        self._release_sink()
+        self._target = None
+        self._loaded_end = self._offered_end = 0
         self._set_ranges(range(0), range(0))
         self._context.loop.call_soon_threadsafe(self._context.reader.close_read, self.read)
+
+    def _release_sink(self) -> None:
+        if self.sink:
+            self.sink.discard_blocks(self.file.source.size)
+            self.sink.unpin_blocks()
 
     @property
     def _stripe_width(self) -> int:
@@ -194,21 +204,18 @@ class Window:
     def _plan_fetches(self, target: Target) -> _Requests:
         block_size, width, old_requested = self.block_size, self._stripe_width, self._requested
         first = max(target.offset, 0) // block_size
-        for number in [number for number in self._hole_blocks if number < first - _HOLE_RETENTION_COUNT]:
-            del self._hole_blocks[number]
         look_behind_count = max(width, self._count_blocks(self.scan.look_behind if self.scan else 0))
         kept_count = min(look_behind_count, first - old_requested.start)
         kept_count *= bool(old_requested) and old_requested.start <= first <= old_requested.stop
-        # With whole stripes in the window, a reconstruction takes no extra bytes.
-        if (stripe_start := self._stored_end - self._stored_end % width) > first:
-            first, kept_count = stripe_start, 0
-        end = self._count_blocks(target.position + target.unseen_span + target.fetch_distance) * target.needs_span
+        end = self._count_blocks(target.position + target.unseen_span + target.fetch_distance)
+        end *= target.needs_span and target.may_fetch
         stop = max(end, first, old_requested.stop)
+        # With whole stripes in the window, a reconstruction takes no extra bytes.
         charged_stop = min(stop + -stop % width, self._block_count) if stop > first else first
-        size = (charged_stop - first + kept_count + len(self._hole_blocks)) * block_size
+        size = (charged_stop - first + kept_count) * block_size
         is_speculative = self.is_predicted and self.scan is not None
         allowed_size = self._budget.obtain_memory(target.time, self, size, is_speculative=is_speculative)
-        allowed_count = max(allowed_size // block_size - len(self._hole_blocks), 0)
+        allowed_count = allowed_size // block_size
         start = first - (kept_count if allowed_size == size else min(kept_count, allowed_count // 4))
         self._set_ranges(range(start, stop), range(start, start + allowed_count))
         self._offered_end = max(self._offered_end, first)
@@ -241,7 +248,7 @@ class Window:
 
     def _set_ranges(self, requested: range, charged: range) -> None:
         self._requested, self._charged = range(requested.start, min(requested.stop, charged.stop)) or range(0), charged
-        self._budget.set_holding(self, (len(charged) + len(self._hole_blocks)) * self.block_size)
+        self._budget.set_holding(self, len(charged) * self.block_size)
         self._wake_waiters()
 
     def _send_requests(self, requests: _Requests, loads: list[dict[int, float]]) -> None:
@@ -252,7 +259,7 @@ class Window:
     def _has_reply(self, number: int) -> bool:
         """It stays true if another thread finds the reply corrupt, so that no waiting one misses its arrival."""
         part = self.read.parts.get(self._get_key(number))
-        return bool(part and (part.data or not part.may_defer)) or number in self._hole_blocks
+        return bool(part and (part.data or not part.may_defer))
 
     def _is_wait_over(self, number: int) -> bool:
         return number not in self._requested or self._has_reply(number)
@@ -277,25 +284,13 @@ class Window:
             self._offer_blocks()
 
     def _offer_blocks(self) -> None:
-        if not (self.sink and self._target and (self.scan or self.is_predicted)):
+        if not (self.sink and (target := self._target) and (self.scan or self.is_predicted)):
             return
-        end, may_be_evicted = self._block_count, self.is_predicted and self.repeats_open_file
-        if may_be_evicted:
+        end = target.position + target.unseen_span + min(target.fetch_distance, _MAX_SINK_LEAD)
+        if is_pinned := self.is_predicted and self.repeats_open_file:
             # A reader may evict the pages behind it, up to the end of its pass.
-            end = _EARLY_OFFER_COUNT * (self._target.position > -MAX_MEAN_GAP)
-        lead = self._target.fetch_distance * (2 if self._context.monitor.rate else 1)
-        if not self.releases_stored_blocks:
-            lead = min(lead, len(self._charged) * self.block_size + self._budget.free_size)
-        while (number := self._offered_end) < end and (data := self.find_block(number)):
+            end = min(end, _PINNED_SIZE, target.offset + self.file.source.size - _CLUSTER_SIZE)
+        lead = min(target.fetch_distance * (2 if self._context.monitor.rate else 1), self._budget.compute_share(self))
+        while (offset := self._offered_end * self.block_size) < end and (data := self.find_block(self._offered_end)):
             self._offered_end += 1
-            on_store = functools.partial(self._record_store, number)
-            if not self.sink.store_block(self.scan, number * self.block_size, data, lead, on_store) or may_be_evicted:
-                self._hole_blocks[number] = data
-
-    def _record_store(self, number: int) -> None:
-        """Release each stripe that the sink has stored, so that the budget does not limit the read-ahead."""
-        if self.releases_stored_blocks and (number + 1) % self._stripe_width == 0:
-            with self._lock:
-                if self._target and self._stored_end <= number < self._offered_end:
-                    self._stored_end = number + 1
-                    self.move_window(self._target)
+            self.sink.store_block(self.scan, offset, data, lead, is_pinned=is_pinned)
