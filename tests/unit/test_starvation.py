@@ -23,16 +23,15 @@ RATE = 50e6
 STEP = 0.1
 
 
-def iterate_notices(phases, cause=Cause.DATA):
+def iterate_notices(phases, cause=Cause.DATA, meter=None):
     """Play `(duration, fraction of RATE received, fraction of time waited)` phases; yield each time and notice."""
-    meter, totals, now, rate = RateMeter(), Counters().totals, 0.0, RATE
+    meter, totals, now = meter or RateMeter(), Counters().totals, 0.0
     for duration, rate_fraction, wait_fraction in phases:
         for _ in range(round(duration / STEP)):
             now += STEP
             totals[0] += rate_fraction * RATE * STEP
             totals[cause] += wait_fraction * STEP
-            if notice := meter.find_violation(now, totals, rate):
-                rate = notice.rate
+            if notice := meter.find_violation(now, totals, RATE):
                 yield now, notice
 
 
@@ -71,18 +70,28 @@ def test_wait_before_a_burst_counts_in_full(start_time, wait_time, expected_code
     assert (notice and notice.reason_code) == expected_code
 
 
-def test_lasting_shortfall_lowers_the_rate_to_the_sustainable_one():
+def test_lasting_shortfall_gets_a_notice_with_the_received_rate():
     noticed_at, notice = find_first_notice([(200, 0.7, 0.3)])
     assert notice.kind is NoticeKind.RATE_REDUCED
     assert noticed_at == pytest.approx(60, abs=0.5)
     assert notice.rate == pytest.approx(0.7 * RATE, rel=0.01)
 
 
+@pytest.mark.parametrize(
+    ("phases", "expected_rate"), [([(25, 0.7, 0.3)], 0.7 * RATE), ([(25, 0.95, 0.05)], None), ([(3, 0.2, 0.8)], None)]
+)
+def test_short_job_that_missed_its_rate_gets_a_notice_at_its_end(phases, expected_rate):
+    meter = RateMeter()
+    assert not list(iterate_notices(phases, meter=meter))
+    notice = meter.find_final_shortfall(RATE)
+    assert (notice and notice.rate) == (expected_rate and pytest.approx(expected_rate, rel=0.03))
+
+
 def test_first_window_starts_at_the_first_read():
     assert find_first_notice([(8, 0, 0), (40, 0.95, 1)]) == (None, None)
 
 
-def test_round_trips_replace_the_rate_by_the_received_one():
+def test_round_trips_get_one_notice_with_the_received_rate():
     [(noticed_at, notice)] = iterate_notices([(200, 0.04, 0.96)], Cause.ROUND_TRIP)
     assert (notice.kind, notice.reason_code) == (NoticeKind.RATE_REDUCED, "round_trips")
     assert noticed_at < 10.5 and notice.rate == pytest.approx(2e6, rel=0.02)

@@ -3,11 +3,11 @@
 import functools
 import time
 
-from costage.agent.compute.tracker import JobTracker, find_revocation
+from costage.agent.compute.tracker import JobTracker
 from costage.agent.wakeups import Wakeups
 from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
-from costage.model.jobs import Job, JobKind, JobPlan, JobState, JobStatus, Notice, NoticeKind
+from costage.model.jobs import Job, JobKind, JobPlan, JobState, JobStatus, Notice, NoticeKind, compute_reserved_rate
 from costage.model.paths import is_output_path
 from costage.model.records import FileInfo, Server
 from costage.model.state import Change, ClusterState
@@ -82,7 +82,7 @@ class Reservations:
         sequences = [self._initial_sequence, self._job_sequences.get(job.job_id, 0)]
         rate = round_trip = 0.0
         if plan and self._state.job_statuses[job.job_id].state is JobState.RUNNING:
-            rate = 0.0 if find_revocation(notices) else min([plan.rate, *(notice.rate for notice in notices)])
+            rate = compute_reserved_rate(plan.rate, notices)
             sequences += (self._site_sequences.get(site, 0) for site in (plan.site, *plan.source_rates))
             links = (self._config.get_link(plan.site, site) for site in plan.source_rates)
             round_trip = max((link.round_trip for link in links if link), default=0.0)
@@ -95,7 +95,7 @@ class Reservations:
         if job is None or job.spec.files_per_task or (plan := state.job_plans.get(job.job_id)) is None:
             return {}
         for source, rate in plan.source_rates.items():
-            if rate and source != plan.site and (link := self._config.get_link(plan.site, source)):
+            if rate and plan.rate and source != plan.site and (link := self._config.get_link(plan.site, source)):
                 other_rate = sum(
                     other.source_rates.get(source, 0.0)
                     for other in state.job_plans.values()

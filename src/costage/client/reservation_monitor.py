@@ -34,7 +34,7 @@ from costage.client.wait_recorder import Wait, WaitRecorder
 from costage.client.worker_share import WorkerId, get_task_index, get_worker_id, get_worker_thread_count, is_share_path
 from costage.model import errors
 from costage.model.errors import CostageError, ReservationRevokedError, UnavailableError
-from costage.model.jobs import Notice, RevokePolicy, find_stop_notice, format_notice
+from costage.model.jobs import Notice, RevokePolicy, compute_reserved_rate, find_stop_notice, format_notice
 from costage.protocol.incidents import record_incident
 from costage.protocol.rpc_base import Request
 from costage.protocol.worker_api import ReportNotice, ReportReadFailure, Reservation, WatchReservation
@@ -70,6 +70,8 @@ class ReservationMonitor:
         self.version = -1
         """Changes whenever locations may have changed."""
         self._session = session
+        self._task_index = get_task_index(threading.get_ident())
+        """None in a mount or a gateway, which serves several tasks."""
         self._policy = RevokePolicy.STOP
         self._notices: list[Notice] = []
         self._error: CostageError | None = None
@@ -137,7 +139,7 @@ class ReservationMonitor:
     def check_revocation(self) -> None:
         if (error := self._error) is not None:
             if isinstance(error, ReservationRevokedError):
-                notice = find_stop_notice(self._notices, self._policy)
+                notice = self._find_stop_notice()
                 if not record_incident("revoked", notice.reason if notice else str(error)):
                     self._wait_for_report()
             raise copy.copy(error)
@@ -275,14 +277,20 @@ class ReservationMonitor:
         self._announce_notice(notice)
 
     def _announce_notice(self, notice: Notice) -> None:
-        _logger.warning("%s", format_notice(self._session.job_id, notice))
+        if notice.task_index in (None, self._task_index):
+            _logger.warning("%s", format_notice(self._session.job_id, notice))
         self._notices.append(notice)
         self._apply_notices(self.rate)
 
+    def _find_stop_notice(self) -> Notice | None:
+        task_notices = (each for each in self._notices if each.task_index == self._task_index is not None)
+        return next(task_notices, None) or find_stop_notice(self._notices, self._policy)
+
     def _apply_notices(self, rate: float) -> None:
-        self.rate = min([rate, *(notice.rate for notice in self._notices)])
-        if stop_notice := find_stop_notice(self._notices, self._policy):
-            self._error = ReservationRevokedError(f"job {self._session.job_id} is revoked: {stop_notice.reason}")
+        self.rate = compute_reserved_rate(rate, self._notices)
+        if notice := self._find_stop_notice():
+            subject = "job" if notice.task_index is None else "a task of job"
+            self._error = ReservationRevokedError(f"{subject} {self._session.job_id} is revoked: {notice.reason}")
 
     def _watch_reservation(self) -> float:
         if last_report := self._last_report:

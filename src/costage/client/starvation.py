@@ -41,11 +41,12 @@ _DESCRIPTIONS = {
     Cause.UNRESERVED: "a path outside the job's dataset, which has no reservation without --secondary",
 }
 _REASON_CODES = {Cause.ROUND_TRIP: "round_trips", Cause.UNRESERVED: "unreserved_read"}
+_SHORTFALL_CODE = "rate_shortfall"
 _SAMPLE_COUNT = round(SHORTFALL_WINDOW / SAMPLE_INTERVAL) + 2
 _SAMPLE = struct.Struct(f"{TOTAL_COUNT}d")
-_FIRST_NUMBER, _LAST_NUMBER, _RATE, _RATE_NUMBER, _WARNING_NUMBER, _WARNING_INTERVAL = range(6)
+_FIRST_NUMBER, _LAST_NUMBER, _RATE, _RATE_NUMBER, _WARNING_NUMBER, _WARNING_INTERVAL, _REPORTED_RATE = range(7)
 """The indexes of the state. A sample's number is its monotonic time divided by `SAMPLE_INTERVAL`."""
-_STATE_SIZE = 6 * 8
+_STATE_SIZE = 7 * 8
 HISTORY_SIZE = _STATE_SIZE + _SAMPLE_COUNT * _SAMPLE.size
 
 
@@ -90,7 +91,18 @@ class RateMeter:
             if number < state[_WARNING_NUMBER] + state[_WARNING_INTERVAL]:
                 return None
             state[_WARNING_NUMBER], state[_WARNING_INTERVAL] = number, 2 * state[_WARNING_INTERVAL] or _SAMPLE_COUNT
+        elif notice and notice.kind is NoticeKind.RATE_REDUCED:
+            state[_RATE_NUMBER], state[_REPORTED_RATE] = number, int(notice.rate)
         return notice
+
+    def find_final_shortfall(self, rate: float) -> Notice | None:
+        """Return the notice for a worker that faults kept below its rate, and that ended within its first window."""
+        end_number = self._state[_LAST_NUMBER]
+        duration = (end_number - self._state[_FIRST_NUMBER]) * SAMPLE_INTERVAL
+        if not STARVATION_WINDOW <= duration < SHORTFALL_WINDOW:
+            return None
+        notice = self._check_window(rate, end_number, duration, SHORTFALL_FRACTION, lambda *_: "")
+        return notice if notice and notice.reason_code == _SHORTFALL_CODE else None
 
     def _get_sample(self, number: int) -> Totals:
         return _SAMPLE.unpack_from(self._samples, number % _SAMPLE_COUNT * _SAMPLE.size)
@@ -136,13 +148,14 @@ class RateMeter:
         )
         if detail := get_detail(end_number * SAMPLE_INTERVAL, cause):
             reason += f" ({detail})"
-        if cause in FAULT_CAUSES and window == STARVATION_WINDOW:
+        if cause in FAULT_CAUSES and fraction == STARVATION_FRACTION:
             return Notice(NoticeKind.REVOKED, STARVATION_CODE, reason)
-        # The waits that reduced the rate must not reduce it again.
+        # These waits are in an earlier notice, or were under a higher rate.
         if start_number < self._state[_RATE_NUMBER]:
             return None
-        reason_code = _REASON_CODES.get(cause, "rate_shortfall")
+        reason_code = _REASON_CODES.get(cause, _SHORTFALL_CODE)
         if cause is Cause.UNRESERVED or received_rate < 1:
             return Notice(NoticeKind.WARNING, reason_code, reason, rate)
-        reason += f"; the reserved rate is now {format_rate(received_rate)}"
+        if 0 < SHORTFALL_FRACTION * self._state[_REPORTED_RATE] < received_rate:
+            return None
         return Notice(NoticeKind.RATE_REDUCED, reason_code, reason, received_rate)

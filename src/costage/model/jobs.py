@@ -16,9 +16,11 @@ STOP_CODES = (OVERRUN_CODE, CACHE_CODE)
 """Others need the resources of a job with such a revocation, so it stops under every policy."""
 STARVATION_CODE = "starved"
 TASKS_LOST_CODE = "tasks_lost"
-"""A job with `files_per_task` has lost running tasks with their supervisor or machine, and is queued again for them."""
+"""The job is queued again for tasks that starved or, with `files_per_task`, lost their supervisor or machine."""
 NOT_RESUMABLE_CODE = "not_resumable"
 """The job would have been queued again, but a task that has to run again has had a side effect."""
+RATE_LIMIT_CODE = "disk_time"
+"""The broker's notice with this code lowers the reserved rate. A worker's notice only reports a measured one."""
 NOTICE_PERIOD = 2.0
 """The time from a revocation notice to SIGTERM, in which reads raise `ReservationRevokedError`."""
 
@@ -199,6 +201,8 @@ class TaskGrant(Record, frozen=True):
 
 class NoticeKind(enum.StrEnum):
     REVOKED = "revoked"
+    TASK_REVOKED = "task_revoked"
+    """One task has starved. It is stopped and runs in the next attempt, and the others continue."""
     RATE_REDUCED = "rate_reduced"
     WARNING = "warning"
     """A worker makes no progress for a cause that the reservation does not cover. The rate is unchanged."""
@@ -209,7 +213,9 @@ class Notice(msgspec.Struct, frozen=True):
     reason_code: str
     reason: str
     rate: float = 0.0
-    """The rate of each worker from now on."""
+    """The rate that each worker gets."""
+    task_index: int | None = None
+    """Set for `TASK_REVOKED`."""
 
 
 MAX_USAGE_VALUE = 2**52
@@ -251,10 +257,17 @@ class BackendWait(msgspec.Struct, frozen=True):
 def format_notice(job_id: object, notice: Notice) -> str:
     subject = {
         NoticeKind.REVOKED: f"the reservation of job {job_id} is revoked",
+        NoticeKind.TASK_REVOKED: f"a task of job {job_id} is stopped, to run again later",
         NoticeKind.RATE_REDUCED: f"the rate of job {job_id} is reduced",
         NoticeKind.WARNING: f"job {job_id} is delayed",
     }[notice.kind]
     return f"costage: {subject}: {notice.reason}"
+
+
+def compute_reserved_rate(rate: float, notices: Iterable[Notice]) -> float:
+    """Return what `notices` leave of a worker's reserved `rate`."""
+    limits = (each.rate for each in notices if each.kind is NoticeKind.REVOKED or each.reason_code == RATE_LIMIT_CODE)
+    return min([rate, *limits])
 
 
 def find_stop_notice(notices: Iterable[Notice], policy: RevokePolicy) -> Notice | None:

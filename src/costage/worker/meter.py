@@ -7,7 +7,7 @@ import random
 import shutil
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -23,11 +23,22 @@ from costage.client.starvation import (
     add_increments,
     subtract_totals,
 )
-from costage.model.jobs import Notice, NoticeKind, WorkerUsage, find_stop_notice
+from costage.model.jobs import (
+    NOTICE_PERIOD,
+    STARVATION_CODE,
+    Notice,
+    NoticeKind,
+    RevokePolicy,
+    WorkerUsage,
+    compute_reserved_rate,
+    find_stop_notice,
+)
 from costage.protocol.worker_api import Reservation
+from costage.worker.errors import ShareError
 from costage.worker.job_directory import Share
 from costage.worker.mount_waits import is_waiting_for_mount
 from costage.worker.report import REPORT_INTERVAL, SupervisorReport, write_report
+from costage.worker.starved_task import StarvedTask
 from costage.worker.usage import measure_descendants
 
 _HEARTBEAT_TIMEOUT = 0.4
@@ -48,6 +59,8 @@ class _Worker:
         self.process_totals: dict[Counters, Totals] = {}
         """As of the previous sample."""
         self.recent_rate = 0.0
+        self.baseline: Totals = _ZERO_TOTALS
+        """The totals when `meter` was created."""
         self.observed_wait_time = 0.0
         """For its mount, outside the mount's handlers. It is not in `totals` yet."""
 
@@ -66,6 +79,12 @@ class _Worker:
         self.observed_wait_time = min(self.observed_wait_time - added_time, duration)
         self.totals, self.recent_rate = totals, read_size / duration
 
+    def restart_meter(self) -> None:
+        self.meter, self.baseline = RateMeter(), self.totals
+
+    def find_violation(self, now: float, rate: float) -> Notice | None:
+        return self.meter.find_violation(now, subtract_totals(self.totals, self.baseline), rate, self.get_detail)
+
     def get_detail(self, now: float, cause: Cause) -> str:
         return max((counters.get_detail(now, cause) for counters in self.process_totals), key=len, default="")
 
@@ -82,13 +101,28 @@ class _ShareState:
     peak_memory_size: int = 0
     stopped_counts: dict[int, int] = field(default_factory=dict)
     """By process id, the number of consecutive reports at which the process was stopped."""
+    task_index: int | None = None
+    """While its commands run."""
+    starvation: StarvedTask | None = None
 
 
 class SupervisorMeter:
     """Runs in its own thread, between `start` and `close`."""
 
-    def __init__(self, reservation: Reservation, report_path: Path, on_notice: Callable[[int, Notice], None]) -> None:
-        """`on_notice` receives each notice that this meter issues, after the index of its share."""
+    def __init__(
+        self,
+        reservation: Reservation,
+        report_path: Path,
+        on_notice: Callable[[int, Notice], None],
+        task_grace_period: float | None = None,
+    ) -> None:
+        """`on_notice` receives each notice that this meter issues, after the index of its share.
+
+        With `task_grace_period`, the meter stops a starved task. Without, starvation revokes the job.
+        """
+        self._task_grace_period = None if reservation.on_revoke is RevokePolicy.CONTINUE else task_grace_period
+        self._task_lock = threading.Lock()
+        """No signal for a starved task may reach its worker's next task."""
         self.directory = create_counter_directory(os.urandom(16).hex())
         self.stop_notice: Notice | None = None
         self.stop_notice_at = 0.0
@@ -111,9 +145,23 @@ class SupervisorMeter:
         self._workers |= workers
         self._shares[share.index] = _ShareState(reaper_id, list(workers.values()))
 
-    def resume_share(self, share_index: int) -> None:
+    @contextlib.contextmanager
+    def measure_task(self, share_index: int, task_index: int) -> Iterator[None]:
+        """Raise ShareError at the end of the block if the task has starved, since it may have skipped input."""
         share = self._shares[share_index]
-        share.resumed_at, share.is_running = time.monotonic(), True
+        with self._task_lock:
+            for worker in share.workers if share.starvation else ():
+                worker.restart_meter()
+            share.resumed_at, share.is_running = time.monotonic(), True
+            share.task_index, share.starvation = task_index, None
+        try:
+            yield
+        finally:
+            with self._task_lock:
+                share.task_index = None
+                self.finish_share(share_index)
+            if share.starvation:
+                raise ShareError(STARVATION_CODE, share.starvation.notice.reason)
 
     def finish_share(self, share_index: int, peak_memory_size: int = 0) -> None:
         """Issue no more notices for a share whose commands have ended."""
@@ -132,11 +180,15 @@ class SupervisorMeter:
     def close(self) -> None:
         self._is_closed.set()
         self._thread.join()
+        for share_index, share in self._shares.items():
+            for worker in share.workers:
+                if not self._notices and (notice := worker.meter.find_final_shortfall(self._get_rate())):
+                    self._issue_notice(share_index, notice)
         self._write_report(is_final=True)
         shutil.rmtree(self.directory.path, ignore_errors=True)
 
     def _get_rate(self) -> float:
-        return min([self._reservation.rate, *(notice.rate for notice in self._notices)])
+        return compute_reserved_rate(self._reservation.rate, self._notices)
 
     def _take_samples(self) -> None:
         sampled_at = reported_at = time.monotonic()
@@ -147,7 +199,8 @@ class SupervisorMeter:
             for notice in self.directory.read_new_notices():
                 self._record_notice(notice)
             self._open_new_counters()
-            self._check_workers(now, now - sampled_at)
+            with self._task_lock:
+                self._check_workers(now, now - sampled_at)
             sampled_at = now
             if (
                 is_closed
@@ -200,9 +253,23 @@ class SupervisorMeter:
             is_mount_stalled = mount is not None and duration < REPORT_INTERVAL and self._is_mount_stalled(now, *mount)
             for worker in share.workers:
                 worker.take_sample(duration, is_mount_stalled and share.is_running)
-                rate = self._get_rate() * share.is_running
-                if rate and (notice := worker.meter.find_violation(now, worker.totals, rate, worker.get_detail)):
-                    self._issue_notice(share_index, notice)
+                rate = self._get_rate() * (share.is_running and not share.starvation)
+                if rate and (notice := worker.find_violation(now, rate)):
+                    self._handle_violation(now, share_index, notice)
+            if share.starvation and share.task_index is not None and not self.stop_notice:
+                share.starvation.send_signals(now)
+                if share.starvation.has_survived(now):
+                    self._issue_notice(share_index, share.starvation.notice)
+
+    def _handle_violation(self, now: float, share_index: int, notice: Notice) -> None:
+        share = self._shares[share_index]
+        if notice.kind is NoticeKind.REVOKED and self._task_grace_period is not None and share.task_index is not None:
+            # A mounted read only blocks, so the signal is the notice.
+            terminate_at = now + NOTICE_PERIOD * (share_index not in self._mounts)
+            share.starvation = StarvedTask(notice, share.reaper_id, terminate_at, self._task_grace_period)
+            reason = f"in task {share.task_index}, {notice.reason}"
+            notice = Notice(NoticeKind.TASK_REVOKED, notice.reason_code, reason, self._get_rate(), share.task_index)
+        self._issue_notice(share_index, notice)
 
     def _check_processes(self) -> None:
         for share_index, share in self._shares.items():

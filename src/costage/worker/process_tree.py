@@ -30,3 +30,12 @@ def kill_processes(list_processes: Callable[[], Iterable[int]]) -> set[int]:
 
 def kill_descendants() -> None:
     kill_processes(lambda: list_descendants(os.getpid()))
+
+
+def terminate_descendants(root_id: int) -> None:
+    """Send SIGTERM by process group, which reaches all of a pipeline at once."""
+    group_ids = set()
+    for process_id in list_descendants(root_id):
+        with contextlib.suppress(ProcessLookupError):
+            group_ids.add(os.getpgid(process_id))
+    signal_processes((-group_id for group_id in group_ids - {os.getpgrp()}), signal.SIGTERM)

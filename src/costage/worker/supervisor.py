@@ -89,7 +89,12 @@ class WorkerSupervisor:
         self._workers = {share.index: worker for share, worker in zip(shares, self._processes.workers, strict=True)}
         reservation = msgspec.json.decode(launch.environment["COSTAGE_RESERVATION"], type=Reservation)
         self._rate = reservation.rate
-        self._meter = SupervisorMeter(reservation, directory.get_report_path(rank), self._log_notice)
+        self._meter = SupervisorMeter(
+            reservation,
+            directory.get_report_path(rank),
+            self._log_notice,
+            launch.grace_period if launch.task_count > 1 else None,
+        )
         for share in shares:
             self._meter.add_share(share, self._workers[share.index].reaper_id)
         self._environment = launch.environment | {COUNTER_DIRECTORY_VARIABLE: str(self._meter.directory.path)}
@@ -224,10 +229,13 @@ class WorkerSupervisor:
         saves: deque[threading.Thread] = deque()
         for task, next_task in self._iterate_tasks(worker):
             self._task_indexes[worker.index] = task.index
-            self._meter.resume_share(worker.index)
             linked_files = []
             with self._record_failure(task):
-                with self._check_local_writes(task), self._check_gateways(worker.index, task.index):
+                with (
+                    self._check_local_writes(task),
+                    self._meter.measure_task(worker.index, task.index),
+                    self._check_gateways(worker.index, task.index),
+                ):
                     private_directory = self._run_task(worker.index, task, next_task)
                 if private_directory and self._queue:
                     globs = self._launch.output_globs

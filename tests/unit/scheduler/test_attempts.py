@@ -2,6 +2,7 @@
 
 import pytest
 
+from costage.broker.jobs.bookings import NARROWING_TIME
 from costage.model.jobs import JobState, Notice, NoticeKind, RevokePolicy
 from costage.protocol.service_api import AgentReport, JobReport
 
@@ -61,3 +62,33 @@ def test_outage_does_not_count_against_the_time_limit(create_model, outage, runt
     model.unreachable.clear()
     model.wait_for_state(model.submit("/data/a"), "running", timeout=15)
     assert model.get_job(job_id).state == expected_state
+
+
+def test_job_narrows_by_one_worker_for_each_starved_task_and_widens_later(create_model):
+    model = create_model({"a": 40})
+    model.run_job("/data/a")
+    job_id = start_job(model, files_per_task=1, worker_count=10)
+    model.advance(5)
+    notices = tuple(Notice(NoticeKind.TASK_REVOKED, "starved", "waited 10 s", 10e6, index) for index in range(3))
+    model.call(AgentReport("east", 0, jobs=(JobReport(job_id, 0, JobState.RUNNING, notices=notices),)))
+    model.advance(5)
+    assert (model.get_job(job_id).state, model.state.task_grants[job_id].width) == ("running", 7)
+    model.advance(NARROWING_TIME)
+    assert model.state.task_grants[job_id].width == 10
+
+
+def test_measured_shortfall_leaves_the_reservation_whole(create_model):
+    model = create_model({"a": 20})
+    plan = model.state.job_plans[job_id := start_job(model)]
+    notice = Notice(NoticeKind.RATE_REDUCED, "round_trips", "received 1 kB/s", 1e3)
+    model.call(AgentReport("east", 0, jobs=(JobReport(job_id, 0, JobState.RUNNING, notices=(notice,)),)))
+    model.advance(5)
+    assert model.get_job(job_id).notices == (notice,)
+    assert (model.state.job_plans[job_id].rate, model.state.job_plans[job_id].source_rates) == (10e6, plan.source_rates)
+
+
+def test_continuing_job_never_has_source_rates_without_a_rate(create_model):
+    model = create_model({"a": 20})
+    job_id = start_job(model, on_revoke=RevokePolicy.CONTINUE)
+    model.call(AgentReport("east", 0, jobs=(JobReport(job_id, 0, JobState.RUNNING, notices=(STARVATION,)),)))
+    assert (model.state.job_plans[job_id].rate, model.state.job_plans[job_id].source_rates) == (0, {})

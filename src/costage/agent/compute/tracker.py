@@ -23,12 +23,20 @@ from costage.model.jobs import (
     find_stop_notice,
 )
 from costage.model.state import Change, ClusterState
-from costage.model.tasks import count_tasks, decode_task_set, encode_task_set, list_unfinished_tasks, subtract_task_set
+from costage.model.tasks import (
+    count_task_set,
+    count_tasks,
+    decode_task_set,
+    encode_task_set,
+    list_unfinished_tasks,
+    subtract_task_set,
+)
 from costage.protocol.service_api import JobReport
 from costage.worker.job_directory import LEASE_EXPIRED_CODE, LOSS_CODES, ShareResult
 
 MAX_NOTICE_COUNT = 32
 MAX_WARNING_COUNT = 8
+MAX_TASK_NOTICE_COUNT = 16
 MAX_REASON_LENGTH = 2000
 # All workers of a job measure about the same shortfall, which is worth one notice.
 _MIN_RATE_REDUCTION = 0.05
@@ -104,6 +112,8 @@ class JobTracker:
         self.read_sizes: dict[int, int] = {}
         self._unstarved_tasks: dict[int, bytes] = {}
         """By job id, the tasks that had exited before any starvation was known."""
+        self._starved_tasks: dict[int, set[int | None]] = {}
+        """By job id. Only the first of them have a notice in the record."""
         self._is_synchronized = False
         self._changed_ids: dict[int, None] = {}
         self._records: dict[int, Attempt | None] = {}
@@ -255,7 +265,10 @@ class JobTracker:
         notice = replace(notice, reason_code=notice.reason_code[:64], reason=notice.reason[:MAX_REASON_LENGTH])
         if attempt is None or notice in notices or find_revocation(notices):
             return
-        if notice.kind is NoticeKind.WARNING and sum(each.kind is notice.kind for each in notices) >= MAX_WARNING_COUNT:
+        if notice.kind is NoticeKind.TASK_REVOKED and self._record_starved_task(attempt, notice):
+            notice = Notice(NoticeKind.REVOKED, STARVATION_CODE, notice.reason)
+        max_count = {NoticeKind.WARNING: MAX_WARNING_COUNT, NoticeKind.TASK_REVOKED: MAX_TASK_NOTICE_COUNT}
+        if sum(each.kind is notice.kind for each in notices) >= max_count.get(notice.kind, MAX_NOTICE_COUNT):
             return
         if notice.kind is NoticeKind.RATE_REDUCED and (
             len(notices) >= MAX_NOTICE_COUNT
@@ -265,6 +278,15 @@ class JobTracker:
         attempt = self._save_attempt(replace(attempt, notices=(*attempt.notices, notice)))
         if attempt.has_workers and not attempt.is_stopping and self._is_revoked(attempt):
             self._stop_workers(attempt)
+
+    def _record_starved_task(self, attempt: Attempt, notice: Notice) -> bool:
+        """Return whether nothing delivers the job's rate: all shares starve, or tasks do although the job narrows."""
+        if not attempt.has_workers:
+            return False
+        (starved_tasks := self._starved_tasks.setdefault(attempt.job_id, set())).add(notice.task_index)
+        finished_count = count_task_set(self._progress.get(attempt.job_id, JobProgress()).finished_tasks)
+        is_persistent = 0 < attempt.max_width < len(starved_tasks) - finished_count - 1
+        return is_persistent or starved_tasks.issuperset(attempt.share_indexes)
 
     def handle_read_failure(self, job_id: int, share_index: int | None, message: str) -> None:
         """Fail the share, or all running ones if `share_index` is None. The supervisor records it for another site."""
@@ -311,6 +333,7 @@ class JobTracker:
         failures = _list_failures(attempt, results, error)
         progress = self._progress.pop(job_id, JobProgress())
         self._unstarved_tasks.pop(job_id, None)
+        self._starved_tasks.pop(job_id, None)
         self.read_sizes.pop(job_id, None)
         if attempt.max_width:
             outcome = _decide_task_outcome(attempt, failures, interruption, decode_task_set(progress.started_tasks))
@@ -330,7 +353,7 @@ def _find_starvation(attempt: Attempt) -> Notice | None:
 def _list_failures(attempt: Attempt, results: Iterable[ShareResult], error: str) -> list[ShareResult]:
     by_index = {result.index: result for result in results}
     for index, message in attempt.read_failures.items():
-        if index not in by_index or by_index[index].reason_code not in ("revoked", "output_failed"):
+        if index not in by_index or by_index[index].reason_code not in ("revoked", STARVATION_CODE, "output_failed"):
             by_index[index] = ShareResult(index, "read_error", message)
     reason = f"its supervisor ended without a result: {error or 'it was killed, or its machine failed'}"
     shares = (by_index.get(index) or ShareResult(index, "workers_lost", reason) for index in attempt.share_indexes)
@@ -355,9 +378,12 @@ def _decide_task_outcome(
 
 def _decide_outcome(attempt: Attempt, failures: list[ShareResult], interruption: Interruption | None) -> JobReport:
     notices = attempt.notices
+    failures = sorted(failures, key=lambda failure: failure.reason_code == STARVATION_CODE)
     # A worker can be revoked and exit while no agent is reachable.
     if not find_revocation(notices):
-        reasons = [failure.reason[:MAX_REASON_LENGTH] for failure in failures if failure.reason_code == "revoked"]
+        has_progress = len(failures) < len(attempt.share_indexes)
+        codes = ("revoked",) if has_progress else ("revoked", STARVATION_CODE)
+        reasons = [failure.reason[:MAX_REASON_LENGTH] for failure in failures if failure.reason_code in codes]
         notices += tuple(Notice(NoticeKind.REVOKED, "starved", reason) for reason in reasons[:1])
     state, reason_code, reason = JobState.COMPLETED, "", ""
     revocation = find_stop_notice(notices, attempt.on_revoke)
@@ -372,6 +398,8 @@ def _decide_outcome(attempt: Attempt, failures: list[ShareResult], interruption:
         if not attempt.max_width and (expired := [each for each in failures if each.reason_code == LEASE_EXPIRED_CODE]):
             state, failure = JobState.REVOKED, expired[0]
         reason_code = failure.reason_code[:64]
+        if reason_code == STARVATION_CODE:
+            state, reason_code = JobState.REVOKED, TASKS_LOST_CODE
         unit = "task" if attempt.max_width else "worker"
         reason = f"{len(failures)} of {len(attempt.share_indexes)} {unit}s failed; "
         reason += f"{unit} {failure.index}: {failure.reason[:MAX_REASON_LENGTH]}"

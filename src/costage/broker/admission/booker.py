@@ -21,7 +21,7 @@ from costage.broker.jobs.reasons import WaitCause
 from costage.broker.tape.quotas import RecallQuotas
 from costage.model.config import ClusterConfig
 from costage.model.errors import UnavailableError
-from costage.model.jobs import Job, JobPlan, Notice, NoticeKind
+from costage.model.jobs import RATE_LIMIT_CODE, Job, JobPlan, Notice, NoticeKind
 from costage.model.units import format_rate
 
 _STOP_LATENCY = 3.0
@@ -183,7 +183,7 @@ class Booker:
         """Lower the job's rate, with a notice, if its workers would starve on the disks of `proposal`."""
         if (rate := self.costs.compute_deliverable_rate(proposal)) < booking.job.rate:
             text = f"at its command's measured cost, the disks give each worker at most {format_rate(rate)}"
-            notice = Notice(NoticeKind.RATE_REDUCED, str(WaitCause.DISK_TIME), text, rate)
+            notice = Notice(NoticeKind.RATE_REDUCED, RATE_LIMIT_CODE, text, rate)
             self.lifecycle.add_notices(self.timeline.now, booking.job.job_id, [notice])
             self.lifecycle.table.commit_plan(booking, replace(booking.plan, rate=rate))
 

@@ -312,7 +312,8 @@ class Decider:
         def find_obstacle(width: int) -> WaitReason | None:
             return self._find_start_obstacle(ready, self.costs.compute_demand(ready, width), get_start_duration(job))
 
-        max_width = min(job.worker_count, ready.job_input.count_readers(ready.sources > 0))
+        booking, ready_count = self.table.bookings.get(job.job_id), ready.job_input.count_readers(ready.sources > 0)
+        max_width = min(booking.get_max_width(self.timeline.now) if booking else job.worker_count, ready_count)
         if not (max_width and find_obstacle(max_width)):
             return max_width, None
         width = bisect.bisect_left(range(1, max_width), True, key=lambda width: bool(find_obstacle(width)))

@@ -15,6 +15,9 @@ from costage.model.jobs import Job, JobPlan, TaskGrant, find_stop_notice
 from costage.model.tasks import count_tasks, get_unfinished_tasks, subtract_task_set, unite_task_sets
 from costage.protocol.service_api import JobReport
 
+NARROWING_TIME = 60.0
+"""A job regains its full width this long after its last starved task."""
+
 
 class SourceUse(NamedTuple):
     size: int
@@ -83,10 +86,20 @@ class Booking:
     """A lower bound of the part of the time limit that was used up before this term."""
     idle_since: float | None = None
     """When its last task at a closed site exited, or its last task whose files can be recalled."""
+    narrowed_width: int = 0
+    narrowed_until: float = 0.0
 
     @property
     def job(self) -> Job:
         return self.proposal.job
+
+    def get_max_width(self, now: float) -> int:
+        return self.narrowed_width if now < self.narrowed_until else self.job.worker_count
+
+    def reduce_width(self, now: float) -> None:
+        """Give up the worker of a starved task."""
+        width = self.narrowed_width if now < self.narrowed_until else self.held_worker_count
+        self.narrowed_width, self.narrowed_until = max(width - 1, 1), now + NARROWING_TIME
 
     @property
     def held_worker_count(self) -> int:

@@ -27,6 +27,7 @@ from costage.model.jobs import (
     Notice,
     NoticeKind,
     RevokePolicy,
+    compute_reserved_rate,
     find_stop_notice,
 )
 from costage.model.state import Change
@@ -161,6 +162,8 @@ class JobLifecycle:
             if notice not in status.notices and has_room and (not is_revoked or notice.reason_code in STOP_CODES):
                 reason = Reason(notice.reason_code, notice.reason)
                 self._set_state(job_id, status.state, reason, notices=(*status.notices, notice))
+                if notice.kind is NoticeKind.TASK_REVOKED:
+                    self._bookings[job_id].reduce_width(now)
                 for observe_notice in self.notice_observers:
                     observe_notice(now, self._bookings[job_id], notice)
 
@@ -172,7 +175,7 @@ class JobLifecycle:
         job_id = booking.job.job_id
         notice = self.get_revocation(job_id)
         if notice is None:
-            self._reduce_rate(booking, min([booking.job.rate, *(item.rate for item in self._statuses[job_id].notices)]))
+            self._reduce_rate(booking, compute_reserved_rate(booking.job.rate, self._statuses[job_id].notices))
             return
         reason = Reason(notice.reason_code, notice.reason)
         if booking.started_at is not None and not self.is_stopping(booking):
@@ -181,9 +184,9 @@ class JobLifecycle:
             self.end_attempt(now, booking, JobState.REVOKED, reason)
 
     def _reduce_rate(self, booking: Booking, rate: float) -> None:
-        """The next planning round lowers the plan's rates from each source to match."""
-        if rate < booking.plan.rate:
-            self.table.commit_plan(booking, replace(booking.plan, rate=rate))
+        if rate < (plan := booking.plan).rate:
+            source_rates = {source: each * rate / plan.rate for source, each in plan.source_rates.items() if rate}
+            self.table.commit_plan(booking, replace(plan, rate=rate, source_rates=source_rates))
 
     def end_attempt(self, now: float, booking: Booking, state: JobState, reason: Reason) -> None:
         """Release a booking that has no workers any more, and requeue or end its job."""
