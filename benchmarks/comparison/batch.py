@@ -18,6 +18,7 @@ from benchmarks.comparison.storage import SiteCache
 from benchmarks.goodput import worker
 from benchmarks.goodput.faults import run_faults
 from benchmarks.goodput.record import JobResult
+from benchmarks.goodput.spools import SPOOL_TIME
 from benchmarks.goodput.submitter import SOURCE_DIRECTORY, Run, build_worker_environment, submit_jobs
 from benchmarks.goodput.workload import ARCHIVE_SITE, Fault, File, Job
 from benchmarks.xrootd import get_executable
@@ -37,7 +38,6 @@ CLIENT_ENVIRONMENT = {
     "MALLOC_MMAP_THRESHOLD_": str(2**25),
     "MALLOC_TRIM_THRESHOLD_": str(2**28),
 }
-_MIN_BUFFER_TIME = 30.0
 """An origin's buffer is in memory. It has the size of the archive site's disks, or this much of its drive's output."""
 
 Launcher = Callable[..., subprocess.Popen[str]]
@@ -149,7 +149,7 @@ def run_jobs(
         site.name: [entry.capacity for entry in site.servers for _ in range(entry.count)]
         for site in run.workload.topology.sites
     }
-    buffer_size = max(sum(capacities.pop(ARCHIVE_SITE)) / len(drives), _MIN_BUFFER_TIME * config.tape.drive_rate)
+    buffer_size = max(sum(capacities.pop(ARCHIVE_SITE)) / len(drives), SPOOL_TIME * config.tape.drive_rate)
     with ExitStack() as stack:
         tape, operator, finished = TapeSystem(drives, buffer_size), _CacheOperator(launch), threading.Event()
         for stop in (tape.stop_drives, operator.process.kill, finished.set):

@@ -11,6 +11,7 @@ from pathlib import Path
 from benchmarks.goodput.faults import Processes, inject_process_fault, is_active_broker, run_faults
 from benchmarks.goodput.record import JobResult, RunRecord, Sample
 from benchmarks.goodput.sampling import MachineSampler, iterate_samples
+from benchmarks.goodput.spools import limit_spools
 from benchmarks.goodput.submitter import Run, submit_jobs
 from benchmarks.goodput.workload import ARCHIVE_SITE, Fault, Workload
 from costage.model.errors import CostageError
@@ -63,7 +64,7 @@ def list_archive_files(workload: Workload) -> list[ArchiveFile]:
 
 def start_testbed(workload: Workload, directory: Path) -> Testbed:
     """Start the workload's cluster, with its files on tape and empty caches. It stops when this process exits."""
-    testbed = Testbed.start(directory, workload.topology)
+    testbed = Testbed.start(directory, limit_spools(workload.topology))
     if reason := testbed.get_status().unshaped_reason:
         raise CostageError(f"the benchmark needs shaped links: {reason}")
     testbed.archive_files(list_archive_files(workload))

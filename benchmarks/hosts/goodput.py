@@ -17,11 +17,11 @@ from benchmarks.goodput.options import add_timeout_option, add_workload_options,
 from benchmarks.goodput.record import RunRecord, Sample, load_record, save_record
 from benchmarks.goodput.report import build_report, format_report
 from benchmarks.goodput.sampling import merge_samples
+from benchmarks.goodput.spools import limit_spools
 from benchmarks.goodput.submitter import Run, submit_jobs
 from benchmarks.goodput.workload import ARCHIVE_SITE, Workload
 from benchmarks.hosts.deployment import configure_client, create_deployment, open_tape, read_hosts
 from benchmarks.hosts.machine import SAMPLES_NAME, TAPE_EVENTS_NAME, Machine, get_drive_address
-from costage.model.units import parse_size
 from costage.testbed import archiving, wait_until
 from costage.testbed.configuration import DirectoryLayout
 from costage.testbed.readiness import wait_for_cluster
@@ -45,8 +45,8 @@ def create_run(options: argparse.Namespace) -> None:
         for site in workload.topology.sites
     )
     directories = options.data_directory, options.data_directory / "tape"
-    topology, hosts = replace(workload.topology, sites=sites), read_hosts(options.hosts)
-    create_deployment(options.directory, topology, hosts, *directories, options.first_port, options.spool_size)
+    topology, hosts = limit_spools(replace(workload.topology, sites=sites)), read_hosts(options.hosts)
+    create_deployment(options.directory, topology, hosts, *directories, options.first_port)
     (options.directory / _WORKLOAD_NAME).write_bytes(msgspec.json.encode(workload))
     link_faults = [fault for fault in workload.faults if fault.kind == "congested_link"]
     sys.stdout.buffer.write(msgspec.json.Encoder().encode_lines([*topology.links, *link_faults]))
@@ -118,7 +118,6 @@ def main() -> None:
     steps["create"].add_argument("--data-directory", type=Path, required=True, help="new on each host")
     steps["create"].add_argument("--job-directory", required=True, help="shared by a site's agent and compute nodes")
     steps["create"].add_argument("--first-port", type=int, default=7000)
-    steps["create"].add_argument("--spool-size", type=parse_size, default="18GB", help="each mover's")
     steps["serve"].add_argument("host")
     add_timeout_option(steps["run"])
     for step in (steps["serve"], steps["run"]):

@@ -61,7 +61,7 @@ class ClusterModel:
         self._library = mount_policy and SharedLibrary(mount_policy)
         self.drives: dict[str, MoverModel] = {}
         for mover in config.movers:
-            parts = mover, Drive(mover.drive, tape, self.tape_log), self.network
+            parts = config, mover, Drive(mover.drive, tape, self.tape_log), self.network
             self.drives[mover.name] = LibraryMoverModel(*parts, self._library) if self._library else MoverModel(*parts)
         self.unreachable: set[str] = set()
         """The names of sites and movers that are cut off."""
@@ -205,5 +205,5 @@ class ClusterModel:
             if self._is_report_due(site.name, site.has_news):
                 self.call(site.take_report(dict.fromkeys(failed_names, False)))
         for name, drive in self.drives.items():
-            if self._is_report_due(name, bool(drive.results)):
+            if self._is_report_due(name, drive.has_news):
                 drive.set_orders(self.call(drive.build_report(self.now)))

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from benchmarks.goodput.record import JobResult, RunRecord
+from benchmarks.goodput.spools import limit_spools
 from benchmarks.goodput.worker import WorkerResult
 from benchmarks.goodput.workload import DISK_RATE, Fault, Job, Workload
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
@@ -49,6 +50,8 @@ def _accelerate_config(config: ClusterConfig, factor: float) -> ClusterConfig:
             replace(link, rate=link.rate * factor, round_trip=link.round_trip / factor) for link in config.links
         ),
         servers=tuple(replace(server, rate=server.rate * factor) for server in config.servers),
+        # A file stays in the spool for some latencies of the control plane, which do not shrink.
+        movers=tuple(replace(mover, spool_capacity=round(mover.spool_capacity * factor)) for mover in config.movers),
         tape=replace(
             tape,
             drive_rate=tape.drive_rate * factor,
@@ -68,7 +71,7 @@ class Simulation:
         self._workload = workload
         self._data_path = data_path = data_path or DataPath()
         self._factor = factor = max(workload.parameters.nominal_duration / _MAX_MODEL_DURATION, 1)
-        config = _accelerate_config(build_model_config(workload.topology), factor)
+        config = _accelerate_config(build_model_config(limit_spools(workload.topology)), factor)
         mount_policy = mount_policy and mount_policy._replace(min_age=mount_policy.min_age / factor)
         self.model = model = ClusterModel(config, workload.files, mount_policy)
         model.network.latency, model.network.efficiency = STORAGE_LATENCY / factor, data_path.link_efficiency

@@ -1,15 +1,15 @@
-"""Models of movers, with their own drives or behind a shared library."""
+"""Movers that run the real `DriveScheduler`, with modelled drives of their own or behind a shared library."""
 
 import math
 from collections import defaultdict
 from typing import Any, NamedTuple
 
-from msgspec.structs import replace
-
 from benchmarks.simulation.network import NetworkModel, Transfer
-from costage.model.config import MoverConfig, TapeConfig
-from costage.model.records import FileInfo, ReplicaLocation
-from costage.protocol.mover_api import MoverOrders, MoverReport, RecallOrder, RecallResult
+from costage.model.config import ClusterConfig, MoverConfig, TapeConfig
+from costage.model.records import FileInfo
+from costage.mover import messages
+from costage.mover.scheduler import DriveScheduler
+from costage.protocol.mover_api import MoverOrders, MoverReport
 
 
 class Drive:
@@ -17,7 +17,7 @@ class Drive:
         self._name, self._tape, self._log = name, tape, log
         self.cartridge: str | None = None
         self.position = 0
-        self.free_time = self.mount_end_time = 0.0
+        self.free_time = 0.0
 
     def _add_event(self, duration: float, **event: Any) -> None:
         self.free_time += duration + event.get("seek_time", 0)
@@ -27,7 +27,6 @@ class Drive:
     def mount_cartridge(self, cartridge: str | None) -> None:
         self.cartridge, self.position = cartridge, 0
         self._add_event(self._tape.mount_time, event="mount")
-        self.mount_end_time = self.free_time
 
     def list_sweep(self, files: list[FileInfo]) -> list[FileInfo]:
         mounted = (file for file in files if file.cartridge == self.cartridge)
@@ -42,71 +41,76 @@ class Drive:
 
 
 class MoverModel:
-    """It reads the mounted cartridge's orders by position, then mounts the first other cartridge."""
+    """A drive command takes effect when it starts, so a failure lets the present read finish."""
 
-    def __init__(self, mover: MoverConfig, drive: Drive, network: NetworkModel) -> None:
+    def __init__(
+        self, config: ClusterConfig, mover: MoverConfig, drive: Drive, network: NetworkModel, queue_depth: int = 0
+    ) -> None:
         self._mover, self.drive, self._network = mover, drive, network
-        self._orders: dict[int, RecallOrder] = {}
-        self._read_end_times: dict[int, float] = {}
-        """The spool."""
-        self._destinations: dict[int, ReplicaLocation] = {}
-        self._returned_ids: list[int] = []
-        self.results: list[RecallResult] = []
-        self.is_failed = False
-        self.max_spooled_count = math.inf
-
-    def set_orders(self, reply: MoverOrders) -> None:
-        self._orders, self._layouts = {order.file.file_id: order for order in reply.orders}, reply.cluster_map.layouts
-        for result in self.results:
-            self._destinations.pop(result.file_id, None)
-        self.results = []
-        self._read_end_times = {key: time for key, time in self._read_end_times.items() if key in self._orders}
-        self._returned_ids = [
-            key for key, order in self._orders.items() if order.is_withdrawn and key not in self._read_end_times
-        ]
-        for file_id in self._returned_ids:
-            del self._orders[file_id]
-
-    def list_unread_files(self) -> list[FileInfo]:
-        return [order.file for file_id, order in self._orders.items() if file_id not in self._read_end_times]
-
-    def advance(self, now: float) -> None:
-        self._read_files(now)
-        for file_id, end_time in self._read_end_times.items():
-            destination = self._orders[file_id].destination
-            if end_time <= now and destination and self._destinations.get(file_id) != destination:
-                self._send_file(file_id, destination)
-
-    def _read_files(self, now: float) -> None:
-        drive = self.drive
-        while drive.free_time <= now:
-            is_full = len(self._read_end_times) >= self.max_spooled_count
-            if self.is_failed or is_full or not (files := self.list_unread_files()):
-                drive.free_time, drive.cartridge = now, None if self.is_failed else drive.cartridge
-                break
-            if not (sweep := drive.list_sweep(files)):
-                drive.mount_cartridge(files[0].cartridge)
-            for file in sweep:
-                if drive.free_time <= now:
-                    self._read_end_times[file.file_id] = drive.read_file(file)
-
-    def _send_file(self, file_id: int, destination: ReplicaLocation) -> None:
-        self._destinations[file_id], layout = destination, self._layouts[destination.layout_id]
-        size = self._orders[file_id].file.size * (1 + layout.parity_count / layout.data_count)
-        transfer = Transfer(size, lambda: self.results.append(RecallResult(file_id, destination)))
-        self._network.writes[self._mover.site, destination.site].append(transfer)
+        self.scheduler = DriveScheduler(config, mover, queue_depth=queue_depth)
+        self.is_failed = self.has_news = False
+        self.corrupt_file_ids: set[int] = set()
+        self._now = 0.0
+        self._drive_event: tuple[float, messages.DriveEvent] | None = None
+        """The answer to the present drive command, and its time."""
+        self._sends: dict[int, messages.SendFile] = {}
 
     def build_report(self, now: float) -> MoverReport:
-        returned_ids = self._returned_ids + [file.file_id for file in self.list_unread_files() if self.is_failed]
-        return MoverReport(
-            self._mover.name,
-            self.drive.cartridge if now >= self.drive.mount_end_time else None,
-            "drive failure" * self.is_failed,
-            tuple(self._read_end_times),
-            tuple(returned_ids),
-            tuple(self.results),
-            sent_at=now,
-        )
+        self._report, self.has_news = self.scheduler.build_report(now), False
+        return self._report
+
+    def set_orders(self, reply: MoverOrders) -> None:
+        self._execute_commands(self._now, self.scheduler.handle_orders(self._now, self._report, reply))
+
+    def advance(self, now: float) -> None:
+        self._now = now
+        self._execute_commands(now, self.scheduler.handle_tick(now))
+        while self._drive_event and self._drive_event[0] <= now:
+            (time, event), self._drive_event = self._drive_event, None
+            self._execute_commands(time, self.scheduler.handle_event(time, event))
+
+    def _execute_commands(self, time: float, commands: list[messages.Command]) -> None:
+        for command in commands:
+            match command:
+                case messages.SendFile():
+                    self._start_send(command)
+                case messages.CancelSend(file):
+                    del self._sends[file.file_id]
+                case messages.DeleteSpoolFile():
+                    pass
+                case _ if self.is_failed:
+                    self._drive_event = time, messages.DriveFailed("drive failure")
+                    self.drive.cartridge = None
+                case _:
+                    self._drive_event = self._run_drive_command(time, command)
+
+    def _run_drive_command(self, time: float, command: messages.Command) -> tuple[float, messages.DriveEvent]:
+        drive = self.drive
+        drive.free_time = time
+        match command:
+            case messages.MountCartridge(cartridge):
+                if cartridge != drive.cartridge:
+                    drive.mount_cartridge(cartridge)
+                return drive.free_time, messages.CartridgeMounted(cartridge)
+            case messages.ReadFile(entry):
+                return drive.read_file(entry.file), self._build_read_event(entry.file)
+        return time, messages.DriveReady()
+
+    def _build_read_event(self, file: FileInfo) -> messages.ReadEvent:
+        is_corrupt = file.file_id in self.corrupt_file_ids
+        return messages.ReadFailed(file, "checksum mismatch") if is_corrupt else messages.ReadSucceeded(file)
+
+    def _start_send(self, command: messages.SendFile) -> None:
+        def finish_send() -> None:
+            if self._sends.get(file.file_id) is command:
+                del self._sends[file.file_id]
+                self.has_news = True
+                self._execute_commands(self._now, self.scheduler.handle_event(self._now, messages.SendSucceeded(file)))
+
+        file, layout = command.file, self.scheduler.cluster_map.layouts[command.destination.layout_id]
+        self._sends[file.file_id] = command
+        size = file.size * (1 + layout.parity_count / layout.data_count)
+        self._network.writes[self._mover.site, command.destination.site].append(Transfer(size, finish_send))
 
 
 class MountPolicy(NamedTuple):
@@ -123,13 +127,13 @@ class SharedLibrary:
 
     def __init__(self, policy: MountPolicy) -> None:
         self.policy = policy
-        self.movers: list[MoverModel] = []
+        self.movers: list[LibraryMoverModel] = []
         self.staged_times: dict[int, float] = {}
         self._request_times: dict[str | None, float] = {}
 
     def advance(self, now: float) -> None:
         queues = defaultdict(list)
-        for file in (file for mover in self.movers for file in mover.list_unread_files()):
+        for file in (file for mover in self.movers for file in mover.requested_files.values()):
             if file.file_id not in self.staged_times:
                 queues[file.cartridge].append(file)
         self._request_times = {cartridge: self._request_times.get(cartridge, now) for cartridge in queues}
@@ -152,15 +156,27 @@ class SharedLibrary:
 
 
 class LibraryMoverModel(MoverModel):
-    def __init__(self, mover: MoverConfig, drive: Drive, network: NetworkModel, library: SharedLibrary) -> None:
-        super().__init__(mover, drive, network)
+    """Its `drive` belongs to the library, from whose buffer it downloads in no time."""
+
+    def __init__(
+        self, config: ClusterConfig, mover: MoverConfig, drive: Drive, network: NetworkModel, library: SharedLibrary
+    ) -> None:
+        super().__init__(config, mover, drive, network, library.policy.queue_depth)
         self._library = library
+        self.requested_files: dict[int, FileInfo] = {}
         library.movers.append(self)
 
-    def _read_files(self, now: float) -> None:
-        for file in self.list_unread_files():
-            if self._library.staged_times.get(file.file_id, math.inf) <= now and not self.is_failed:
-                self._read_end_times[file.file_id] = self._library.staged_times.pop(file.file_id)
-
-    def build_report(self, now: float) -> MoverReport:
-        return replace(super().build_report(now), mounted_cartridge=None, queue_depth=self._library.policy.queue_depth)
+    def _run_drive_command(self, time: float, command: messages.Command) -> tuple[float, messages.DriveEvent]:
+        staged_times = self._library.staged_times
+        match command:
+            case messages.PrefetchFiles(files, withdrawn_files):
+                read_files = [file for file in withdrawn_files if file.file_id in staged_times]
+                self.requested_files = {file.file_id: file for file in [*files, *read_files]}
+                paths = {file.path for file in files if staged_times.get(file.file_id, math.inf) <= time}
+                return time, messages.FilesPrefetched(paths | {file.path for file in read_files})
+            case messages.MountCartridge(cartridge):
+                return time, messages.CartridgeMounted(cartridge)
+            case messages.ReadFile(entry):
+                self.requested_files.pop(entry.file.file_id, None)
+                return max(staged_times.pop(entry.file.file_id, time), time), self._build_read_event(entry.file)
+        return time, messages.DriveReady()

@@ -19,6 +19,7 @@ from costage.model.jobs import ANY_SITE
 from costage.model.striping.geometry import MAX_DATA_COUNT
 from costage.model.units import parse_duration, parse_rate, parse_size
 
+DEFAULT_SPOOL_CAPACITY = 100 * 10**9
 CONFIG_VERSION = 1
 SNAPSHOT_FILE_VARIABLE = "COSTAGE_CONFIG_SNAPSHOT"
 
@@ -69,7 +70,7 @@ class ServerConfig(ProcessConfig, frozen=True):
 
 class MoverConfig(ProcessConfig, frozen=True):
     drive: str
-    spool_capacity: Size = 100 * 10**9
+    spool_capacity: Size = DEFAULT_SPOOL_CAPACITY
     spool_sync_interval: Duration = 0.1
     """With one fsync, it bounds what a power loss makes the drive read again. Raise it on a host with backup power and
     a slow spool disk: without fsyncs, such a mover staged 12% faster (journal/second-recalls.md)."""

@@ -156,6 +156,8 @@ class Recall(Record, frozen=True):
     """Committed before the mover hears of the recall, so that no second mover reads the file."""
     cause: RecallCause | None = None
     failed_read_count: int = 0
+    is_spooled: bool = False
+    """The last replica was evicted because `mover` has kept the file in its spool, and can deliver it again."""
 
 
 class RecallCompletion(Record, frozen=True):

@@ -1,7 +1,8 @@
 """The sans-I/O drive scheduler: orders, events and the time go in; commands and reports come out.
 
 A file is read into the spool, verified, and sent until a replica is sealed. Its spool file is deleted only after the
-broker has confirmed that and every server has its piece, so no failure of either causes a second tape read.
+broker has confirmed that and every server has its piece, so no failure of either causes a second tape read. It stays
+for as long as the broker lists it as kept.
 """
 
 import math
@@ -80,6 +81,10 @@ class DriveScheduler:
             for content_id, entry in self._ledger.items()
             if content_id in spool_sizes
         }
+        self._kept_files: dict[int, _SpoolFile] = {}
+        """Between two replies they are not in `_spool`, so no event scans or deletes them."""
+        self._free_capacity = mover.spool_capacity
+        """What `_kept_files` leave for `_spool`."""
         self._orders: dict[int, RecallOrder] = {}
         self._batch_sizes: Counter[tuple[float, str]] = Counter()
         self._results: dict[int, RecallResult] = {}
@@ -159,6 +164,7 @@ class DriveScheduler:
                 for key, text in self._deferral_messages.items()
                 if key in self._orders
             },
+            kept_file_ids=tuple(self._ledger[content_id].file.file_id for content_id in self._kept_files),
         )
 
     def handle_orders(self, now: float, report: MoverReport, reply: MoverOrders) -> list[Command]:
@@ -172,6 +178,7 @@ class DriveScheduler:
         self._batch_sizes = Counter(map(_get_batch_key, reply.orders))
         self._deferral_messages = {key: text for key, text in self._deferral_messages.items() if key in self._orders}
         self._sweep.clear()
+        self._spool, self._kept_files = self._kept_files | self._spool, {}
         returned_ids, confirmed_results = set(report.returned_file_ids), set(report.results)
         self._returned = {key: order for key, order in self._returned.items() if order.file.file_id not in returned_ids}
         if not self._queue_depth:
@@ -180,7 +187,8 @@ class DriveScheduler:
         self._returned |= {
             key: order
             for key, order in self._orders.items()
-            if order.is_reassigned and order.file != read_file and self._needs_tape(order)
+            if (order.is_reassigned and order.file != read_file and self._needs_tape(order))
+            or (order.is_spooled and not (order.cause or key in self._spool or self._count_failures(order)))
         }
         commands: list[Command] = []
         for content_id, result in list(self._results.items()):
@@ -188,6 +196,7 @@ class DriveScheduler:
                 del self._results[content_id]
                 if not (result.error or content_id in self._orders or result.file_id in reply.unsealed_file_ids):
                     self._ledger[content_id] = replace(self._ledger[content_id], is_delivered=True)
+        self._keep_files(reply.kept_file_ids)
         commands += self._delete_delivered_files()
         for content_id, spool_file in list(self._spool.items()):
             order, entry = self._orders.get(content_id), self._ledger[content_id]
@@ -204,6 +213,14 @@ class DriveScheduler:
         return (
             self._ledger[content_id].is_delivered and content_id not in self._orders and content_id not in self._results
         )
+
+    def _keep_files(self, file_ids: frozenset[int]) -> None:
+        self._free_capacity = self._mover.spool_capacity
+        for content_id, spool_file in list(self._spool.items()) if file_ids else ():
+            file = self._ledger[content_id].file
+            if file.file_id in file_ids and self._is_retained(content_id) and not spool_file.sending:
+                self._kept_files[content_id] = self._spool.pop(content_id)
+                self._free_capacity -= file.size
 
     def _delete_delivered_files(self) -> list[Command]:
         """A replica that lacks a piece may not survive one more failure, so its spool file stays while space allows."""
@@ -238,8 +255,8 @@ class DriveScheduler:
 
     def handle_event(self, now: float, event: messages.Event) -> list[Command]:
         if isinstance(event, messages.PiecesWritten):
-            if event.file.content_id in self._spool:
-                self._spool[event.file.content_id].may_lack_pieces = False
+            if spool_file := self._spool.get(event.file.content_id) or self._kept_files.get(event.file.content_id):
+                spool_file.may_lack_pieces = False
             return []
         commands: list[Command] = []
         if isinstance(event, messages.DriveEvent):
@@ -430,9 +447,7 @@ class DriveScheduler:
         if any(order.file.content_id in self._spool for order in orders):
             # Only a further read of an incomplete file frees its space, or shows that it is stuck.
             sizes = self._get_reserved_sizes()
-            free_size = (
-                self._mover.spool_capacity - sum(sizes.values()) + sum(map(sizes.__getitem__, self._list_evictable()))
-            )
+            free_size = self._free_capacity - sum(sizes.values()) + sum(map(sizes.__getitem__, self._list_evictable()))
             orders = [order for order in orders if order.file.content_id in sizes or order.file.size <= free_size]
         if now < self._suspect_retry_time:
             orders = _list_least_recently_failed(orders, self._list_suspect_ids())
@@ -463,7 +478,7 @@ class DriveScheduler:
     def _reserve_spool_space(self, order: RecallOrder) -> list[Command] | None:
         """Return the deletions of spool files that make room for the file, or None if none do."""
         sizes = self._get_reserved_sizes()
-        excess = sum((sizes | {order.file.content_id: order.file.size}).values()) - self._mover.spool_capacity
+        excess = sum((sizes | {order.file.content_id: order.file.size}).values()) - self._free_capacity
         evictable_ids = [content_id for content_id in self._list_evictable() if content_id != order.file.content_id]
         if order.file.content_id not in self._spool and excess > sum(map(sizes.__getitem__, evictable_ids)):
             return None
@@ -502,7 +517,7 @@ class DriveScheduler:
         for content_id, old_entry in self._ledger.items():
             if old_entry.read_at + self._config.recall_window > entry.read_at:
                 break
-            if content_id not in self._spool and content_id not in self._orders and content_id not in self._results:
+            if all(content_id not in table for table in (self._spool, self._kept_files, self._orders, self._results)):
                 expired_ids.append(content_id)
         for content_id in expired_ids:
             del self._ledger[content_id]

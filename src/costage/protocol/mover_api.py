@@ -20,6 +20,8 @@ class RecallOrder(msgspec.Struct, frozen=True):
     """Nobody needs the file any more, so the mover returns the order unless it has begun to read it."""
     is_reassigned: bool = False
     """Another mover may be able to read the file, so this one returns the order between two attempts."""
+    is_spooled: bool = False
+    """The file is expected in the spool. If it is not, and the order has no cause, the mover returns the order."""
 
 
 class RecallResult(msgspec.Struct, frozen=True):
@@ -40,6 +42,8 @@ class MoverOrders(msgspec.Struct, frozen=True):
     """The highest `sent_at` of the mover's reports. A mover that restarts with an earlier clock continues from it."""
     unsealed_file_ids: frozenset[int] = frozenset()
     """The files in the report's results of which the broker records no sealed replica."""
+    kept_file_ids: frozenset[int] = frozenset()
+    """The delivered files that must stay in the spool, because the broker may evict their last replicas."""
 
 
 class MoverReport(ChangeRequest[MoverOrders], frozen=True):
@@ -70,6 +74,8 @@ class MoverReport(ChangeRequest[MoverOrders], frozen=True):
     spool_capacity: int | None = None
     is_archive_unreachable: bool = False
     """Every read has been deferred for `server_lost_timeout`."""
+    kept_file_ids: tuple[int, ...] = ()
+    """Those of the latest reply's `kept_file_ids` that the spool has."""
 
     def list_subjects(self) -> list[str]:
         return [f"mover {self.mover}"]

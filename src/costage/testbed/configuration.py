@@ -150,7 +150,9 @@ def build_config(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, 
         servers=tuple(servers),
         movers=tuple(
             MoverConfig(
-                **describe_process(f"mover-{index}", tape_site, _LAST_HOST_INDEX - index), drive=f"drive-{index}"
+                **describe_process(f"mover-{index}", tape_site, _LAST_HOST_INDEX - index),
+                drive=f"drive-{index}",
+                spool_capacity=topology.tape.spool_capacity,
             )
             for index in range(topology.tape.drives)
         ),

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from costage.model.config import Duration, Name, Rate, Section, Size, read_toml
+from costage.model.config import DEFAULT_SPOOL_CAPACITY, Duration, Name, Rate, Section, Size, read_toml
 from costage.model.errors import UsageError
 
 # A host's address has one byte for its site and one for its index.
@@ -70,6 +70,8 @@ class Tape(Section, frozen=True):
     rate: Rate = 400e6
     mount_time: Duration = 2.0
     seek_time: Duration = 0.2
+    spool_capacity: Size = DEFAULT_SPOOL_CAPACITY
+    """Of each drive's mover."""
 
 
 class User(Section, frozen=True):

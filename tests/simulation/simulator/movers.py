@@ -55,6 +55,11 @@ class Mover(Process):
         }
         self.replace_disk(MoverDisk(self.disk.epoch, self._flushed_ledger, sizes))
 
+    def damage_last_block(self, content_id):
+        """Only the intact blocks count in `spool_sizes`. The scheduler learns of the damage from a send."""
+        self.disk.spool_sizes[content_id] = (self.disk.spool_sizes[content_id] - 1) // BLOCK_SIZE * BLOCK_SIZE
+        self.cluster.recalls.permit_repeat(content_id)
+
     def crash(self):
         super().crash()
         self.cartridge = None
@@ -90,6 +95,8 @@ class Mover(Process):
                 case messages.DeleteSpoolFile(entry):
                     self.disk.ledger[entry.file.content_id] = entry
                     self.disk.spool_sizes.pop(entry.file.content_id, None)
+                    if entry.is_delivered:
+                        self.cluster.recalls.check_spool_copy(entry.file)
                 case _:
                     Task(self._run_drive_command(command))
 
@@ -100,7 +107,11 @@ class Mover(Process):
         cluster_map, key = self._scheduler.cluster_map, PieceKey(file.content_id, destination.generation)
         layout, event = cluster_map.layouts[destination.layout_id], messages.SendSucceeded(file)
         try:
-            await write_replica(self, layout, list_up_servers(cluster_map), key, file.size)
+            if self.disk.spool_sizes[file.content_id] < file.size:
+                await self.sleep(0.001)
+                event = messages.SendFailed(file, is_spool_damaged=True)
+            else:
+                await write_replica(self, layout, list_up_servers(cluster_map), key, file.size)
         except UnavailableError:
             event = messages.SendFailed(file)
         del self._sends[file.content_id]

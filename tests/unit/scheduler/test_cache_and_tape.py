@@ -4,7 +4,7 @@ from costage.model.identity import Identity
 from costage.model.jobs import JobKind
 from costage.model.records import RecallCause
 from costage.protocol.job_api import CancelJob, RetryJob
-from costage.protocol.mover_api import MoverReport, RecallResult
+from costage.protocol.mover_api import MoverReport
 from costage.protocol.stage_api import StageFiles
 from costage.testbed.topology import Server, Site, Tape
 
@@ -195,7 +195,7 @@ def test_corrupt_file_fails_only_the_jobs_that_need_it(create_model):
     model = create_model({"a": 20})
     failing_id, other_id = model.submit("/data/a"), model.submit("/data/a/001*")
     model.advance(1)
-    model.drives[model.state.recalls[0].mover].results.append(RecallResult(0, None, "/data/a/0000: checksum mismatch"))
+    model.drives[model.state.recalls[0].mover].corrupt_file_ids.add(0)
     assert "/data/a/0000" in model.wait_for_state(failing_id, "failed").reason
     model.wait_for_state(other_id, "completed")
     model.wait_for_state(model.submit("/data/a"), "failed", timeout=1)
@@ -206,8 +206,9 @@ def test_retry_of_a_failed_file_has_the_cause_read_failed(create_model):
     model = create_model({"a": 1})
     job_id = model.submit("/data/a")
     model.advance(1)
-    model.drives[model.state.recalls[0].mover].results.append(RecallResult(0, None, "checksum mismatch"))
+    (drive := model.drives[model.state.recalls[0].mover]).corrupt_file_ids.add(0)
     model.wait_for_state(job_id, "failed")
+    drive.corrupt_file_ids.clear()
     job_id = model.call(RetryJob(str(job_id))).id
     model.restart_broker()
     model.advance_until(lambda: model.state.recalls)

@@ -3,9 +3,11 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from costage.model.jobs import JobKind, RevokePolicy
 from costage.model.records import Replica, ReplicaState
+from costage.mover.scheduler import DriveScheduler
 from costage.protocol.job_api import CancelJob
 from costage.testbed.topology import Server, Site, Tape
 
@@ -141,7 +143,8 @@ def test_first_of_many_scattered_datasets_starts_before_half_of_them_are_staged(
 
 def test_buffered_files_leave_a_spool_whose_disk_is_smaller_than_configured(create_model):
     model = create_model(dict.fromkeys("ab", 30), tape=Tape(drives=1, rate=50e6))
-    model.drives["mover-0"].max_spooled_count = 4
+    mover = replace(model.config.movers[0], spool_capacity=4 * 50 * 10**6)
+    model.drives[mover.name].scheduler = DriveScheduler(model.config, mover)
     job_ids = [model.submit(f"/data/*/*[{digits}]") for digits in ("02468", "13579")]
     for job_id in job_ids:
         assert not model.wait_for_state(job_id, "completed", timeout=200).notices

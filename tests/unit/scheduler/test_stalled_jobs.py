@@ -164,7 +164,7 @@ def test_claimant_spares_the_retained_files_of_jobs_that_can_run(create_model):
 
 
 def test_merged_allowances_spare_the_retained_files_of_queued_jobs():
-    candidates = Candidates(np.arange(3), urgencies=np.array([-1, 1, 1]), deferrals=np.array([9.0, 0.0, 9.0]))
+    candidates = Candidates(np.arange(3), np.array([-1, 1, 1]), np.array([9.0, 0.0, 9.0]), np.zeros(3, np.bool_))
     assert candidates.select_files(Allowance(*map(max, UNNEEDED, UNRETAINED))).tolist() == [0, 1]
 
 

@@ -26,7 +26,7 @@ _LEAD_TIME = 3.0
 _MAX_JOB_COUNT = 96
 _MAX_FILE_COUNT = 40_000
 _BUFFER_TIME = 30.0
-"""The spools hold this much of each drive's streaming before it has cache space."""
+"""A spool holds this much of its drive's streaming before it has cache space."""
 _DELIVERY_LEAD_TIME = 20.0
 """A buffered file gets its space this long before its planned use."""
 _MAX_WAIT_FACTOR = 3
@@ -113,7 +113,7 @@ class TapePrefetcher:
             self._unserved_id, self._first_job = first_id, (first_id, now)
 
     def _get_buffer_capacity(self) -> float:
-        """Each spool keeps the space for any file that is on order. A library has its own buffer."""
+        """Return that of one spool, which keeps the space for any file on order. A library has its own buffer."""
         config, tape = self._context.config, self._tape
         max_size = max((queue.max_file_size for queue in tape.list_queues()), default=0)
         # A mover that stops reading may have filled a disk that is smaller than its `spool_capacity`.
@@ -121,22 +121,27 @@ class TapePrefetcher:
         if tape.queue_depth or max(tape.stall_times.values(), default=0) > timeout:
             return 0
         capacity = min((mover.spool_capacity for mover in config.movers), default=0)
-        return min(
-            _BUFFER_TIME * config.tape.drive_rate * len(config.movers), capacity / 2, max(capacity - max_size, 0)
-        )
+        return min(_BUFFER_TIME * config.tape.drive_rate, max(capacity - max_size, 0))
 
-    def _get_buffered_sizes(self) -> dict[int, int]:
-        file_ids, queues = self.stager.buffered_ids, self._tape.list_queues()
-        return {key: queue.files[key].size for queue in queues for key in sorted(queue.files.keys() & file_ids)}
+    def _get_buffered_sizes(self, mover: str) -> dict[int, int]:
+        """A recall without a mover counts for each."""
+        return {
+            key: queue.files[key].size
+            for queue in self._tape.list_queues()
+            for key in sorted(queue.files.keys() & self.stager.buffered_ids)
+            if self._context.state.recalls[key].mover in (mover, None)
+        }
 
     def _limit_buffer(self) -> None:
         """The other files get any destination, like recalls that have lost theirs."""
-        sizes = self._get_buffered_sizes()
-        file_ids = np.array(list(sizes), np.int64)
-        is_kept = self._space.cache.order.get_urgencies(file_ids) > 0
-        if is_kept.any():
+        kept_ids: set[int] = set()
+        for mover in self._context.config.movers if self.stager.buffered_ids else ():
+            sizes = self._get_buffered_sizes(mover.name)
+            file_ids = np.array(list(sizes), np.int64)
+            is_kept = self._space.cache.order.get_urgencies(file_ids) > 0
             is_kept &= (np.array(list(sizes.values())) * is_kept).cumsum() <= self._get_buffer_capacity()
-        self.stager.buffered_ids = set(file_ids[is_kept].tolist())
+            kept_ids.update(file_ids[is_kept].tolist())
+        self.stager.buffered_ids = kept_ids
 
     def _start_search(self, now: float) -> None:
         """Continue the search on a model of the present state."""
@@ -172,7 +177,7 @@ class TapePrefetcher:
             list(map(self._get_latest_cartridge, movers)),
             site_times,
             capacity,
-            USABLE_FRACTION * self._get_buffer_capacity(),
+            USABLE_FRACTION * self._get_buffer_capacity() * len(self._context.config.movers),
             tape.drive_rate,
             tape.mount_time,
             tape.seek_time,
@@ -202,8 +207,8 @@ class TapePrefetcher:
         for mover in self._tape.get_drives(now):
             if (size := _LEAD_TIME * self._context.config.tape.drive_rate - self._sum_ordered_size(mover)) > 0:
                 self._feed_drive(now, mover, math.inf if self._tape.queue_depth else size)
-        if self.stager.buffered_ids:
-            self._deliver_files(now, [])
+        for each in self._context.config.movers if self.stager.buffered_ids else ():
+            self._deliver_files(now, each.name, [])
         if self.is_short_of_space and not (self._space.is_active or self.stager.count_pending_replicas()):
             self._unserved_id = self._unserved_id or self._first_job[0]
 
@@ -240,7 +245,7 @@ class TapePrefetcher:
         )
         if not mount or (waiting and mount[0].model.cartridge != cartridge):
             return
-        if not self._request_chunk(now, size, mount):
+        if not self._request_chunk(now, mover, size, mount):
             self.is_short_of_space = True
         elif mount[0].model.cartridge != cartridge:
             self._tape.latest_cartridges[mover] = mount[0].model.cartridge, now
@@ -257,7 +262,7 @@ class TapePrefetcher:
             )
         ]
 
-    def _request_chunk(self, now: float, size: float, mount: list[FileGroup]) -> bool:
+    def _request_chunk(self, now: float, mover: str, size: float, mount: list[FileGroup]) -> bool:
         """Request the next `size` bytes of `mount` in the direction of the tape, and return whether any fit."""
         cartridge, index = mount[0].model.cartridge, self._index
         is_mounted = any(name == cartridge for name, _ in self._tape.latest_cartridges.values())
@@ -274,7 +279,7 @@ class TapePrefetcher:
                 size, head = size - mount[group_index].request.job_input.sizes.item(file_index), position
                 indexes[group_index].append(file_index)
         chunk = [mount[key]._replace(indexes=np.array(members)) for key, members in indexes.items()]
-        excess_size = self._deliver_files(now, chunk)
+        excess_size = self._deliver_files(now, mover, chunk)
         has_requested = False
         for group in chunk:
             job_input, is_cold = group.request.job_input, index.find_cold_files(group.file_ids)
@@ -290,10 +295,10 @@ class TapePrefetcher:
             self._first_job = self._first_job[0], now
         return has_requested
 
-    def _deliver_files(self, now: float, chunk: list[FileGroup]) -> float:
+    def _deliver_files(self, now: float, mover: str, chunk: list[FileGroup]) -> float:
         """Give space to the files of the buffer and of `chunk` that are used first; return the buffer's excess then."""
         assert self._search
-        sizes, groups = self._get_buffered_sizes(), chunk.copy()
+        sizes, groups = self._get_buffered_sizes(mover), chunk.copy()
         excess_size = sum(sizes.values()) + _sum_sizes(chunk) - self._get_buffer_capacity()
         for group in self._groups if sizes else ():
             if any(is_buffered := [file_id in sizes for file_id in group.file_ids.tolist()]):
@@ -332,7 +337,7 @@ class TapePrefetcher:
         sources = np.zeros(len(job_input.sizes), self._index.mask_type)
         sources[indexes] = self._index.site_bits[site]
         proposal = Proposal(job_input, request.site, sources, {site: SourceUse(size, 0)})
-        for allowance in space.allowances:
+        for allowance in (each for each in space.allowances if not each.includes_spooled):
             if space.estimate_budget(now, job_input, allowance, site) >= size and space.has_space(
                 now, proposal, allowance
             ):

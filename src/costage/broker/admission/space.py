@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from costage.broker.admission.deadlocks import DeadlockCheck
-from costage.broker.cache.eviction import UNNEEDED, UNPINNED, Allowance
+from costage.broker.cache.eviction import REDELIVERABLE, UNNEEDED, UNPINNED, Allowance
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.cache.space import CacheSpace, Contents
 from costage.broker.cache.staging import Stager
@@ -51,7 +51,7 @@ class SpacePlanner:
         self._context, self._index, self.cache, self._stager = context, index, cache, stager
         self._bookings, self._find_needed = table.bookings, table.find_needed_files
         self.claims: dict[str, SpaceClaim] = {}
-        self.allowances = Allowance(0, cache.order.short_deferral), UNNEEDED
+        self.allowances = Allowance(0, cache.order.short_deferral), UNNEEDED, REDELIVERABLE
         """In the order in which they are tried, each at all sites."""
         self._budget_limits: dict[tuple[str, Allowance], float] = {}
         """What exact checks have shown in this round, which spares later jobs the same failures."""

@@ -27,9 +27,11 @@ class Tier(enum.IntEnum):
     QUEUED_SURPLUS = 3
     """A queued job would read it at this site."""
     RETAINED = 4
-    QUEUED_LAST = 5
+    SPOOLED = 5
+    """A last replica that a queued job needs, and that a mover can deliver again from its spool."""
+    QUEUED_LAST = 6
     """Its eviction costs a queued job a recall."""
-    PROTECTED = 6
+    PROTECTED = 7
 
 
 class Allowance(NamedTuple):
@@ -41,13 +43,16 @@ class Allowance(NamedTuple):
     """Of the retained files that no queued job needs, those whose recall window ends within this time."""
     max_queued_deferral: float = 0
     """The same for those that queued jobs need, which cannot start before that end."""
+    includes_spooled: bool = False
+    """The replicas of `Tier.SPOOLED`. Each then takes spool space that the drive could fill."""
 
 
-UNRETAINED = Allowance(math.inf, 0)
+UNRETAINED = Allowance(math.inf, 0, 0, True)
 UNNEEDED = Allowance(0, math.inf)
-RECALLABLE = Allowance(math.inf, math.inf)
+REDELIVERABLE = Allowance(0, math.inf, 0, True)
+RECALLABLE = Allowance(math.inf, math.inf, 0, True)
 """Anything unpinned but the retained last replicas of queued jobs."""
-UNPINNED = Allowance(math.inf, math.inf, math.inf)
+UNPINNED = Allowance(math.inf, math.inf, math.inf, True)
 
 
 class Candidates(NamedTuple):
@@ -57,10 +62,12 @@ class Candidates(NamedTuple):
     urgencies: Integers
     """-1 unless the eviction costs a queued job a recall."""
     deferrals: Floats
+    is_spooled: Booleans
 
     def select_files(self, allowance: Allowance) -> Integers:
         max_deferrals = np.where(self.urgencies < 0, allowance.max_deferral, allowance.max_queued_deferral)
-        return self.file_ids[(self.urgencies < allowance.urgency) & (self.deferrals <= max_deferrals)]
+        is_allowed = (self.urgencies < allowance.urgency) & (self.deferrals <= max_deferrals)
+        return self.file_ids[is_allowed & (self.is_spooled <= allowance.includes_spooled)]
 
 
 def _get_positions(page_offsets: Integers, file_ids: Integers) -> Integers:
@@ -73,9 +80,10 @@ class EvictionOrder:
         self.short_deferral = short_deferral
         self._index = index
         self._page_offsets = np.zeros(1, np.int64)
-        """By page of file ids, its start in the next two arrays, whose first page is zero. The last offset is 0."""
+        """By page of file ids, its start in the next three arrays, whose first page is zero. The last offset is 0."""
         self._queued_sites: SiteMasks = np.zeros(FILES_PER_PAGE, index.mask_type)
         self._urgencies = np.zeros(FILES_PER_PAGE, np.int32)
+        self._last_urgencies = np.zeros(FILES_PER_PAGE, np.int32)
         self._pools: dict[str, Integers] = dict.fromkeys(index.site_bits, np.zeros(0, np.int64))
         """By site, the best candidates that the scan has found. Unused while one chunk covers all files."""
         self._pool_size = 0
@@ -89,16 +97,21 @@ class EvictionOrder:
             is_used[file_ids // FILES_PER_PAGE] = True
         self._page_offsets = offsets = is_used.cumsum() * is_used * FILES_PER_PAGE
         self._queued_sites = np.zeros(offsets.max() + FILES_PER_PAGE, self._index.mask_type)
-        self._urgencies = np.zeros(len(self._queued_sites), np.int32)
+        self._urgencies, self._last_urgencies = np.zeros((2, len(self._queued_sites)), np.int32)
         for urgency, (file_ids, site_mask) in enumerate(reversed(queue), start=1):
             positions = _get_positions(offsets, file_ids)
             self._queued_sites[positions] |= site_mask
             self._urgencies[positions] = urgency
+            self._last_urgencies[positions[self._last_urgencies[positions] == 0]] = urgency
         self._pool_size = max(self._pool_size, _POOL_JOB_COUNT * max_job_size)
 
     def get_urgencies(self, file_ids: Integers) -> Integers:
         """Return the position, counted from the queue's end, of the first job that needs each file; 0 for none."""
         return self._urgencies[_get_positions(self._page_offsets, file_ids)].astype(np.int64)
+
+    def get_last_urgencies(self, file_ids: Integers) -> Integers:
+        """The same for the last job that needs each file."""
+        return self._last_urgencies[_get_positions(self._page_offsets, file_ids)].astype(np.int64)
 
     def get_queued_sites(self, file_ids: Integers) -> SiteMasks:
         return self._queued_sites[_get_positions(self._page_offsets, file_ids)]
@@ -126,6 +139,7 @@ class EvictionOrder:
         is_damaged, is_fragment = index.damaged[file_ids] & bit > 0, index.find_needed_fragments(file_ids)
         is_unused = is_damaged | ((incomplete & bit > 0) & (sealed | pinned | durable == 0))
         is_abandoned = is_unused & ~is_fragment & ~index.is_recalling[file_ids]
+        is_queued = self.get_urgencies(file_ids) > 0
         cases = (
             ((pinned | durable) & bit > 0, Tier.PROTECTED),
             (is_abandoned, Tier.SURPLUS),
@@ -133,7 +147,8 @@ class EvictionOrder:
             (is_surplus & (self.get_queued_sites(file_ids) & bit > 0), Tier.QUEUED_SURPLUS),
             (is_surplus, Tier.SURPLUS),
             (is_required, Tier.PROTECTED),
-            (self.get_urgencies(file_ids) > 0, Tier.QUEUED_LAST),
+            (is_queued & (sealed == bit) & index.find_spooled_files(file_ids), Tier.SPOOLED),
+            (is_queued, Tier.QUEUED_LAST),
             ((index.waiting_counts[file_ids] > 0) & (retention_times > 0), Tier.QUEUED_LAST),
             (retention_times > self.short_deferral, Tier.RETAINED),
             (retention_times > 0, Tier.EXPIRING),
@@ -154,12 +169,14 @@ class EvictionOrder:
     def _sort_candidates(self, now: float, file_ids: Integers, site: str, is_urgent: bool = False) -> Candidates:
         tiers = self.classify_replicas(now, file_ids, site, is_urgent=is_urgent)
         file_ids, tiers = file_ids[tiers < Tier.PROTECTED], tiers[tiers < Tier.PROTECTED]
-        is_last = (tiers != Tier.SURPLUS) & (tiers != Tier.QUEUED_SURPLUS)
+        is_spooled = tiers == Tier.SPOOLED
+        is_last = (tiers != Tier.SURPLUS) & (tiers != Tier.QUEUED_SURPLUS) & ~is_spooled
         deferrals = np.maximum(self._index.retention_ends[file_ids] - now, 0) * is_last
         use_times, urgencies = self._index.use_times[file_ids], self.get_urgencies(file_ids)
         # The files of a dataset share their use time and have adjacent ids, so whole datasets leave together.
         order = np.lexsort((use_times, deferrals, use_times > now, urgencies, deferrals > 0, tiers))
-        return Candidates(file_ids[order], np.where(tiers == Tier.QUEUED_LAST, urgencies, -1)[order], deferrals[order])
+        urgencies = np.where(tiers == Tier.QUEUED_LAST, urgencies, -1)
+        return Candidates(file_ids[order], urgencies[order], deferrals[order], is_spooled[order])
 
     def list_candidates(self, now: float, site: str, is_urgent: bool = False) -> Candidates:
         is_complete = is_urgent or len(self._index.sizes) <= SCAN_CHUNK_LENGTH

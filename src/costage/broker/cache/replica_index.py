@@ -45,6 +45,8 @@ class ReplicaColumns:
         self.retention_ends: Floats = np.zeros(0)
         self.use_times: Floats = np.zeros(0)
         """In the future for a file that a retry may need."""
+        self.spool_movers: dict[int, str] = {}
+        """By file id, the mover that keeps the delivered file in its spool."""
         self.seal_counts = dict.fromkeys(self.site_bits, 0)
         """By site, the cached replicas that were sealed in this process."""
         self.version = 0
@@ -239,6 +241,10 @@ class ReplicaColumns:
             is_repairable = self.find_stored_files(damaged_ids) | (self.durable[damaged_ids] > 0)
             is_needed[is_needed] = is_repairable & (self.get_reachable(damaged_ids) == 0)
         return is_needed
+
+    def find_spooled_files(self, file_ids: Integers) -> Booleans:
+        """Return which files a mover can deliver again without a tape read."""
+        return np.isin(file_ids, np.fromiter(self.spool_movers, np.int64))
 
     def find_cold_files(self, file_ids: Integers) -> Booleans:
         """Return which files are not stored, and have no recall under way or about to start."""

@@ -14,7 +14,7 @@ from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.storage.space import OUTPUT_RESERVE, Integers, compute_footprints
 from costage.model.file_table import group_by_value
-from costage.model.records import RecallDeferral, Replica, ReplicaState, Server
+from costage.model.records import Recall, RecallDeferral, Replica, ReplicaState, Server
 from costage.model.state import Change
 from costage.model.striping.bulk import compute_cell_sizes
 from costage.model.striping.geometry import BLOCK_OVERHEAD, Layout
@@ -215,10 +215,13 @@ class CacheSpace:
                 self._capacities.pop(record.site, None)
 
     def evict_replicas(self, now: float, site: str, victims: list[int]) -> None:
-        """Evict `victims`, and defer the next recall of each retained file that thereby leaves the disks."""
+        """Evict `victims`. A file that thereby leaves the caches waits in a spool, or else its recall is deferred."""
         index, file_ids = self._index, np.array(victims, np.int64)
+        spooled_ids = file_ids[self.order.classify_replicas(now, file_ids, site, is_urgent=True) == Tier.SPOOLED]
         file_ids = file_ids[(index.retention_ends[file_ids] > now) & index.find_stored_files(file_ids)]
         for replica in filter(None, (self._context.state.files.get_replica(file_id, site) for file_id in victims)):
             self._context.set_replica_state(replica, ReplicaState.DELETING)
-        for file_id in file_ids[index.sealed[file_ids] == 0].tolist():
+        for file_id in spooled_ids.tolist():
+            self._context.apply(Recall(file_id, site, now, index.spool_movers[file_id], is_spooled=True))
+        for file_id in np.setdiff1d(file_ids[index.sealed[file_ids] == 0], spooled_ids).tolist():
             self._context.apply(RecallDeferral(file_id))

@@ -52,7 +52,7 @@ class Stager:
     def __init__(self, context: BrokerContext, index: ReplicaColumns, space: CacheSpace) -> None:
         self._context = context
         self._index = index
-        self._space = space
+        self._space, self.order = space, space.order
         self.full_sites: set[str] = set()
         """Where an output or a promised replica has found no space, even by eviction."""
         self._shortages: dict[str, OutputShortage] = {}
@@ -106,7 +106,7 @@ class Stager:
     ) -> None:
         """Make each of `files` become sealed at `site`. The caller has checked that `allowance` frees the space."""
         previous = self._allowances[site] if self._pending[site] else allowance
-        self._allowances[site] = Allowance(*map(max, previous, allowance))
+        self._allowances[site] = Allowance._make(map(max, previous, allowance))
         for file in files:
             self._abandoned_ids.discard(file.file_id)
             self.buffered_ids.discard(file.file_id)
@@ -251,11 +251,16 @@ class Stager:
                 if file_id not in state.recalls:
                     self.discard_incomplete_replicas(file_id, site_mask | int(index.durable[file_id]))
 
+    def _evict_replicas(self, now: float, site: str, victims: list[int]) -> None:
+        self._space.evict_replicas(now, site, victims)
+        recalls = filter(None, map(self._context.state.recalls.get, victims))
+        self.buffered_ids.update(recall.file_id for recall in recalls if recall.is_spooled)
+
     def _evict_batch(self, now: float, site: str, victims: list[int]) -> None:
         """A later tick selects the remaining victims again, so that it spares those that are protected by then."""
         if batch := victims[: self._remaining_eviction_count]:
             self._remaining_eviction_count -= len(batch)
-            self._space.evict_replicas(now, site, batch)
+            self._evict_replicas(now, site, batch)
 
     def _evict_for_pending(self, now: float, site: str, is_idle: bool = False) -> None:
         if not (self._pending[site] and self._remaining_eviction_count):
@@ -265,7 +270,7 @@ class Stager:
         if self._index.pinned[file_id] and is_idle:
             allowance = UNPINNED
         elif self._index.pinned[file_id] and now > oldest.requested_at + self._context.config.server_lost_timeout:
-            allowance = Allowance(*map(max, allowance, RECALLABLE))
+            allowance = Allowance._make(map(max, allowance, RECALLABLE))
         select_victims = partial(self._space.select_victims, now, site, allowance=allowance)
         if (victims := select_victims(self.compute_pending_demand(site))) is None:
             self.full_sites.add(site)
@@ -338,7 +343,7 @@ class Stager:
             demand = self._context.space.compute_demand(layout, files)
             victims = self._space.select_victims(now, layout.site, demand, allowance, is_urgent=is_urgent)
             if victims is not None:
-                self._space.evict_replicas(now, layout.site, victims)
+                self._evict_replicas(now, layout.site, victims)
                 break
             del files[len(files) // 2 :]
         if not files:

@@ -7,6 +7,7 @@ from costage.broker.cache.staging import Stager
 from costage.broker.context import BrokerContext
 from costage.broker.tape.eligibility import MoverEligibility
 from costage.broker.tape.queue import CartridgeQueue, TapeQueue
+from costage.broker.tape.spool_copies import SpoolCopies
 from costage.model.identity import Identity
 from costage.model.records import (
     FailedRecall,
@@ -16,6 +17,7 @@ from costage.model.records import (
     Recall,
     RecallCause,
     RecallCompletion,
+    RecallDeferral,
     Replica,
     ReplicaLocation,
     ReplicaState,
@@ -33,6 +35,7 @@ class RecallDispatcher:
         self._context, self._index, self._tape, self._stager = context, index, tape, stager
         self._recalls = context.state.recalls
         self._eligibility = MoverEligibility(context, tape)
+        self._spool_copies = SpoolCopies(context, index, stager.order)
         self._report_times: dict[str, float] = {}
         """By mover, `sent_at` of its latest report."""
         self._process_ids: dict[str, float] = {}
@@ -78,6 +81,7 @@ class RecallDispatcher:
         if report.sent_at >= self._report_times.setdefault(report.mover, 0):
             if not is_repeated:
                 self._take_back_orders(now, report)
+                self._spool_copies.handle_report(report)
             self._report_times[report.mover] = report.sent_at
             tape.deferred_ids[report.mover] = set(report.deferral_messages)
             self._eligibility.handle_report(now, report)
@@ -94,7 +98,9 @@ class RecallDispatcher:
             for result in report.results
             if not any(replica.state is ReplicaState.SEALED for replica in files.list_replicas(result.file_id))
         )
-        return replace(self._list_orders(now, report.mover), unsealed_file_ids=unsealed_ids)
+        reply = self._list_orders(now, report.mover)
+        kept_ids = self._spool_copies.select_files(report.mover, sum(order.file.size for order in reply.orders))
+        return replace(reply, unsealed_file_ids=unsealed_ids, kept_file_ids=kept_ids)
 
     def _record_result(self, now: float, mover: str, result: RecallResult) -> None:
         context, recall = self._context, self._recalls.get(result.file_id)
@@ -132,14 +138,24 @@ class RecallDispatcher:
             if (recall := self._recalls.get(file_id)) and recall.mover == report.mover:
                 count = report.failed_read_counts.get(file_id, recall.failed_read_count)
                 cause = RecallCause.READ_FAILED if count or file_id in spooled_ids else recall.cause
+                if recall.is_spooled and not cause:
+                    self._defer_recall(file_id)
+                    continue
                 if cause and file_id in self._stager.withdrawn_ids:
                     # The recall can now be removed, and the file's next one inherits the cause.
                     self._context.apply(FailedRecall(file_id, now, cause))
                     cause = None
-                self._context.apply(replace(recall, mover=None, cause=cause, failed_read_count=count))
+                self._context.apply(replace(recall, mover=None, cause=cause, failed_read_count=count, is_spooled=False))
+
+    def _defer_recall(self, file_id: int) -> None:
+        """The eviction has relied on an outdated report, and no fault explains why the spool lacks the file."""
+        self._context.remove_record(Recall, file_id)
+        self._context.apply(RecallDeferral(file_id))
+        self._stager.discard_incomplete_replicas(file_id)
 
     def _record_spool_loss(self, report: MoverReport) -> None:
-        for file_id in list(self._recalls) if report.begun_file_ids is None else report.begun_file_ids:
+        spooled_ids = [file_id for file_id, recall in self._recalls.items() if recall.is_spooled]
+        for file_id in list(self._recalls) if report.begun_file_ids is None else [*report.begun_file_ids, *spooled_ids]:
             if (recall := self._recalls.get(file_id)) and recall.mover == report.mover and not recall.cause:
                 self._context.apply(replace(recall, cause=RecallCause.COPIES_LOST))
 
@@ -233,7 +249,9 @@ class RecallDispatcher:
     def _build_order(self, recall: Recall, file: FileInfo) -> RecallOrder:
         replica = self._stager.get_destination(recall)
         destination = ReplicaLocation(replica.site, replica.generation, replica.layout_id) if replica else None
-        order = RecallOrder(file, destination, recall.requested_at, recall.cause, recall.failed_read_count)
+        order = RecallOrder(
+            file, destination, recall.requested_at, recall.cause, recall.failed_read_count, is_spooled=recall.is_spooled
+        )
         self._orders[recall.file_id] = order
         return order
 
@@ -266,13 +284,14 @@ class RecallDispatcher:
         """Take back the recalls of lost movers, and allow another attempt at files that failed a window ago."""
         context = self._context
         self._complete_sealed_recalls(now)
+        self._spool_copies.release_unreachable_spools(now)
         for queue in self._tape.list_queues():
             for mover in queue.list_movers():
                 silent_since = context.get_silence_start(now, mover, context.mover_report_times.get(mover))
                 is_lost = context.is_timed_out(now, mover, silent_since)
                 for file_id in queue.files if is_lost else ():
                     if (recall := self._recalls[file_id]).mover == mover:
-                        context.apply(replace(recall, mover=None, cause=RecallCause.COPIES_LOST))
+                        context.apply(replace(recall, mover=None, cause=RecallCause.COPIES_LOST, is_spooled=False))
         for failure in list(context.state.file_failures.values()):
             if now - failure.failed_at > max(context.config.recall_window, context.config.server_lost_timeout):
                 context.remove_record(FileFailure, failure.file_id)

@@ -166,7 +166,7 @@ class TapeQueue:
                 queue.files[file_id] = file
                 if not queue.unread_movers:
                     queue.requested_at = recall.requested_at
-                queue.set_unread(file, True, recall.mover)
+                queue.set_unread(file, not recall.is_spooled, recall.mover)
                 queue.file_counts[recall.mover] += 1
         return sorted(self._queues.values(), key=lambda queue: (queue.requested_at, -len(queue.files)))
 

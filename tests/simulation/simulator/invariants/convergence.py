@@ -113,6 +113,7 @@ def _iterate_leaks(cluster):
             if mover.get_time() > entry.read_at + cluster.config.recall_window:
                 yield "leaked spool file", entry
     leader = cluster.find_leader()
+    yield from (("leaked spool copy", item) for item in leader.core.scheduler.index.spool_movers.items())
     status = leader.core.handle_request(leader.get_leader_time(), SERVICE, GetClusterStatus())
     for site in status.sites:
         if site.used_size != used_sizes[site.name]:

@@ -35,11 +35,24 @@ class RecallChecker:
         if sum(now - time < self._window for time in times) > MAX_FAILED_READ_COUNT:
             raise InvariantError("unbounded retries", f"{file.path} failed more than {MAX_FAILED_READ_COUNT} reads")
 
+    def check_spool_copy(self, file):
+        """Only a fault may take a file from the spool on which the broker relies instead of a replica."""
+        cluster, recall = self._cluster, self._cluster.state.recalls.get(file.file_id)
+        if recall and recall.is_spooled:
+            disk = next(mover.disk for mover in cluster.movers if mover.name == recall.mover)
+            read_time = self._read_times.get((file.content_id, 0), -math.inf)
+            has_fault = self._permit_times.get(file.content_id, -math.inf) >= read_time
+            if disk.spool_sizes.get(file.content_id, 0) < file.size and not has_fault:
+                raise InvariantError("dropped spool file", f"{recall.mover} lacks the evicted {file.path}")
+
     def _observe_change(self, old, new):
         cluster = self._cluster
         if isinstance(old, FileFailure) and new is None:
             self._failure_times[cluster.files[old.file_id].content_id].clear()
         elif isinstance(new, Recall) and old is None:
+            if new.is_spooled:
+                cluster.event_counts["eviction to a spool"] += 1
+                self.check_spool_copy(cluster.files[new.file_id])
             if any(replica.state is ReplicaState.SEALED for replica in cluster.state.files.list_replicas(new.file_id)):
                 raise InvariantError("needless recall", f"file {new.file_id} has a sealed replica")
             if cluster.copies.is_scattered(new.file_id, lambda server: server.name not in cluster.copies.once_lost):
