@@ -168,12 +168,16 @@ def test_vector_reads_beyond_the_request_limits_are_split(session, count, length
         assert file.read_ranges(ranges) == [CONTENT[offset : offset + length] for offset, length in ranges]
 
 
+def get_window(file):
+    return file._stream._latest_cursor.window
+
+
 def test_vector_read_that_starts_before_the_scan_and_ends_after_it(session):
     with open_input(session, "/data/large") as file:
         for number in range(20, 23):
             file.pread(number * BLOCK_SIZE, BLOCK_SIZE)
         with file._stream._read_ahead.lock:
-            file._stream.window.shrink_window(0)  # As the budget does for another file.
+            get_window(file).shrink_window(0)  # As the budget does for another file.
         offsets = 9 * BLOCK_SIZE, 39 * BLOCK_SIZE
         assert file.read_ranges((each, 10) for each in offsets) == [CONTENT[each : each + 10] for each in offsets]
 
@@ -198,7 +202,7 @@ class EvictingSink:
     def discard_blocks(self, end):
         pass
 
-    def take_stored_size(self, start, end):
+    def count_stored_size(self, start, end):
         return 0
 
 
@@ -207,7 +211,8 @@ def new_process(session, monkeypatch):
     """The read context and the read-ahead of a process with a budget of 8 blocks."""
     monkeypatch.setenv("COSTAGE_READ_AHEAD", "8MiB")
     monkeypatch.setattr(file_module, "_process_state", file_module._ProcessState())
-    return file_module._process_state.get_context(session)
+    context, streams = file_module._process_state.get_context(session)
+    return context, streams.read_ahead
 
 
 @pytest.fixture
@@ -228,10 +233,10 @@ def scan_sparsely(file, start=5000, end=40 * BLOCK_SIZE):
 
 def test_blocks_that_a_sink_has_lost_come_from_the_buffer(session, new_process):
     with open_input(session, "/data/large", timeout=20) as file:
-        file.attach_sink(sink := EvictingSink())
+        file.attach_sink(factory := EvictingSink())
         chunks = [file.read(3 * BLOCK_SIZE)]
-        wait_until(lambda: 5 in sink.offers)
-        buffered_block = file._stream.window.find_block(5)
+        wait_until(lambda: 5 in factory.successors[0].offers)
+        buffered_block = get_window(file).find_block(5)
         assert file.pread_chunks(5 * BLOCK_SIZE, BLOCK_SIZE)[0] is buffered_block
         assert new_process[1].budget.free_size >= 0
         chunks += iter(lambda: file.read(100_000), b"")
@@ -295,6 +300,32 @@ def test_first_read_of_a_task_and_of_a_third_pass_needs_no_server(session, reser
     with open_input(session, "/data/large") as file:
         assert b"".join(iter(lambda: file.read(BLOCK_SIZE), b"")) == CONTENT
     read_predicted_file()
+
+
+@pytest.mark.parametrize("region_count", [2, 4])
+def test_interleaved_scans_of_one_handle_are_read_from_the_buffer(session, reserved_process, monkeypatch, region_count):
+    fetch_fragments = unittest.mock.Mock(wraps=file_module.fetch_fragments)
+    monkeypatch.setattr(file_module, "fetch_fragments", fetch_fragments)
+    monkeypatch.setattr("costage.client.read.scan._SCAN_TIMEOUT", 60.0)
+    file_module._process_state.get_context(session)[0].monitor.rate = 5e6
+    region_size, step = 40 * BLOCK_SIZE // region_count, 1 << 15
+    with open_input(session, "/data/large", timeout=20) as file:
+        for start in range(0, region_size, step):
+            for offset in range(start, 40 * BLOCK_SIZE, region_size):
+                assert file.pread(offset, step) == CONTENT[offset : offset + step]
+    assert fetch_fragments.call_count <= 16 * region_count
+
+
+def test_handles_with_a_sink_share_the_blocks_of_a_file(session, new_process):
+    with open_input(session, "/data/large") as first, open_input(session, "/data/large") as second:
+        for file in (first, second):
+            file.attach_sink(EvictingSink())
+        for offset in range(0, 20 * BLOCK_SIZE, BLOCK_SIZE):
+            assert first.pread_chunks(offset, BLOCK_SIZE)[0] is second.pread_chunks(offset, BLOCK_SIZE)[0]
+        first.close()
+        second.seek(20 * BLOCK_SIZE)
+        assert second.read() == CONTENT[20 * BLOCK_SIZE :]
+    wait_until(lambda: new_process[1].budget.free_size == new_process[1].budget.capacity)
 
 
 def test_threads_share_one_handle(session):

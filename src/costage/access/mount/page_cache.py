@@ -159,6 +159,8 @@ class PageCacheSink:
 
     def discard_blocks(self, end: int) -> None:
         self._cache.discard_pages(self, end)
+        with self._lock:
+            self._stored_ranges = [each for each in self._stored_ranges if each[1] > end]
 
     def unpin_blocks(self) -> None:
         if self._has_pins:
@@ -171,7 +173,6 @@ class PageCacheSink:
                 start = self._stored_ranges.pop()[0]
             self._stored_ranges.append((start, end))
 
-    def take_stored_size(self, start: int, end: int) -> int:
+    def count_stored_size(self, start: int, end: int) -> int:
         with self._lock:
-            ranges, self._stored_ranges = self._stored_ranges, [each for each in self._stored_ranges if each[1] > end]
-        return sum([min(last, end) - max(first, start) for first, last in ranges if first < end > start < last])
+            return sum([max(min(last, end) - max(first, start), 0) for first, last in self._stored_ranges])

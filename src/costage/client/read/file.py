@@ -14,8 +14,8 @@ from typing import Any
 from costage.client.read.context import ReadCall, ReadContext
 from costage.client.read.locations import LOOKUP_BATCH_SIZE, RemoteFile
 from costage.client.read.ranges import MAX_BATCH_SIZE, Fragment, Range, fetch_fragments, iterate_batches
-from costage.client.read.read_ahead import ReadAhead, Stream
 from costage.client.read.scan import Access
+from costage.client.read.stream import Stream, StreamTable
 from costage.client.read.window import BlockSink
 from costage.client.session import Session
 from costage.model.errors import ConflictError, UsageError
@@ -35,16 +35,16 @@ class _ProcessState:
         self._inherited_state = inherited_state
         self._lock = threading.Lock()
         self._contexts: OrderedDict[Hashable, ReadContext] = OrderedDict()
-        self._read_ahead: ReadAhead | None = None
+        self._streams: StreamTable | None = None
 
-    def get_context(self, session: Session) -> tuple[ReadContext, ReadAhead]:
+    def get_context(self, session: Session) -> tuple[ReadContext, StreamTable]:
         with self._lock:
-            self._read_ahead = self._read_ahead or ReadAhead()
+            self._streams = self._streams or StreamTable()
             context = self._contexts[session.key] = self._contexts.get(session.key) or ReadContext(session)
             self._contexts.move_to_end(session.key)
             if len(self._contexts) > _MAX_CONTEXT_COUNT:
                 self._contexts.popitem(last=False)
-            return context, self._read_ahead
+            return context, self._streams
 
 
 _process_state = _ProcessState()
@@ -174,18 +174,20 @@ class InputFile(io.BufferedIOBase):
         return list(map(b"".join, pieces))
 
     def attach_sink(self, sink: BlockSink) -> None:
-        self._stream.attach_sink(sink)
+        """Offer the blocks of read-ahead to the cache of `sink`. All handles of the file that do so share them."""
+        _, streams = _process_state.get_context(self._session)
+        self._stream = streams.share_stream(self._stream, sink, id(self))
 
     def close(self) -> None:
         if self._state and not self.closed:
             self._context.leases.remove_lease(id(self))
             if self._state is _process_state:
-                self._stream.close()
+                self._stream.close(id(self))
         super().close()
 
     def _attach_to_process(self) -> None:
-        context, read_ahead = _process_state.get_context(self._session)
-        file_order, paths = read_ahead.file_order, [self.name]
+        context, streams = _process_state.get_context(self._session)
+        file_order, paths = streams.read_ahead.file_order, [self.name]
         if not all(map(context.locator.get_cached_file, paths + file_order.list_next_paths(self.name, 32))):
             paths += file_order.list_lookup_paths(self.name, LOOKUP_BATCH_SIZE - 1)
         opened_at = time.monotonic()
@@ -208,7 +210,7 @@ class InputFile(io.BufferedIOBase):
         self._context, self._file, self.content_id = context, file, file.source.content_id
         if file.lease:
             context.leases.add_lease(id(self), file)
-        self._stream = read_ahead.open_stream(context, file)
+        self._stream = streams.open_stream(context, file, id(self))
         self._state = _process_state
 
     def _check_open(self) -> None:
@@ -230,8 +232,8 @@ class InputFile(io.BufferedIOBase):
 
     def _read_range(self, offset: int, length: int) -> Iterable[Buffer]:
         call, end = self.start_call(), offset + length
-        is_next = PAGE_SIZE <= length <= BLOCK_SIZE and self._stream.continue_scan(offset, end)
-        if is_next and (chunk := self._stream.get_chunk(call, offset, end)):
+        window = self._stream.continue_scan(offset, end) if PAGE_SIZE <= length <= BLOCK_SIZE else None
+        if window and (chunk := self._stream.get_chunk(call, window, offset, end)):
             self._context.monitor.record_bytes(length)
             return (chunk,)
         return self._iterate_chunks(call, offset, length)
@@ -263,13 +265,14 @@ class InputFile(io.BufferedIOBase):
             range_count += offset > end
             end = max(end, fragment_end)
         index = 0
-        if self._stream.record_access(Access(fragments[0][0], end, size, range_count)):
-            while index < len(fragments) and (chunk := self._stream.get_chunk(call, *fragments[index][:2])):
+        window, is_buffered = self._stream.record_access(Access(fragments[0][0], end, size, range_count))
+        if is_buffered:
+            while index < len(fragments) and (chunk := self._stream.get_chunk(call, window, *fragments[index][:2])):
                 self._context.monitor.record_bytes(len(chunk))
                 index, size = index + 1, size - len(chunk)
                 yield chunk
         if index < len(fragments):
-            yield from fetch_fragments(call, self._stream.window.read.plan, fragments[index:], size)
+            yield from fetch_fragments(call, window.read.plan, fragments[index:], size)
 
 
 def announce_files(
@@ -288,7 +291,8 @@ def announce_files(
             sink = create_sink(file.path, file.source.content_id, file.source.size) if create_sink else None
             read_ahead.prepare_first_file(context, file, sink)
 
-    context, read_ahead = _process_state.get_context(session)
+    context, streams = _process_state.get_context(session)
+    read_ahead = streams.read_ahead
     # An output is located at each open, since it may change until then.
     paths, next_paths = (list(itertools.filterfalse(is_output_path, each)) for each in (paths, next_paths))
     if paths:

@@ -1,6 +1,7 @@
 """Recognizes forward scans, dense or sparse, among the reads of one file, and sizes their read-ahead. Sans-I/O."""
 
 import math
+from collections.abc import Hashable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -21,6 +22,12 @@ MAX_MEAN_GAP = 4 * BLOCK_SIZE
 _MAX_GAP = 32 * BLOCK_SIZE
 _MAX_MISS_COUNT = 8
 """A scan survives this many consecutive reads elsewhere, such as those of an index."""
+MAX_SCAN_COUNT = 8
+"""Of one reader in one file, and the same number of candidates."""
+_MIN_INTERLEAVED_CALL_COUNT = 12
+"""A random read continues one of several candidates much more often than a single one."""
+_SCAN_TIMEOUT = 3.0
+"""A scan ends if only others have moved for this long."""
 _MIN_FIRST_READ_SIZE = 1 << 16
 """A format that seeks starts with a smaller header."""
 _DENSE_COVERAGE = 0.8
@@ -58,6 +65,10 @@ class Scan:
     """The farthest that a read has gone back."""
     recent_span: float = 0.0
     recent_time: float = 0.0
+    miss_count: int = 0
+    """The reads since its own last one that have continued no scan and no candidate."""
+    is_interleaved: bool = False
+    """Whether it has continued after another scan or candidate."""
 
     @property
     def span(self) -> int:
@@ -82,6 +93,8 @@ class Scan:
         return self.start <= self.max_mean_gap
 
     def is_established(self, first_read_size: int) -> bool:
+        if self.is_interleaved and self.call_count < _MIN_INTERLEAVED_CALL_COUNT:
+            return False
         if self.coverage >= _DENSE_COVERAGE and not self.start:
             return self.read_size >= first_read_size
         if self.coverage >= _DENSE_COVERAGE:
@@ -89,6 +102,11 @@ class Scan:
             min_count = 2 if self.read_size == self.span else 5
             return self.call_count >= (min_count if self.read_size >= 2 * BLOCK_SIZE else 16)
         return self.gap_count >= 3 if self.is_from_beginning else self.gap_count >= 6 and self.call_count > 1
+
+    def is_continued_by(self, access: Access, unseen_span: int = 0) -> bool:
+        """An access may overlap the previous one by up to half of its own span."""
+        gap = access.offset - self.position - unseen_span
+        return 2 * self.position <= access.offset + access.end and gap <= self.gap_allowance
 
     def advance(self, now: float, access: Access, unseen_span: int = 0) -> None:
         """Move past `access`. In `unseen_span` bytes before it, the reader has continued as before, but unobserved."""
@@ -136,39 +154,69 @@ class Scan:
 
 
 class ScanDetector:
-    def __init__(self, file_size: int) -> None:
-        self.scan: Scan | None = None
-        self.candidate: Scan | None = None
-        self._file_size = file_size
-        self._miss_count = 0
+    """The readers of a file share its scans. Each has its own candidates, so that their reads form none by chance."""
 
-    def record_access(self, now: float, access: Access, is_buffered: bool, unseen_span: int = 0) -> bool:
-        """Return whether `access` moves `scan` forwards, which may be a new one."""
-        if scan := self.scan:
-            if (distance := scan.position - access.offset) <= _MAX_GAP:
-                scan.look_behind = max(scan.look_behind, distance)
-            if is_buffered or _is_continuation(scan, access, unseen_span):
-                self.candidate, self._miss_count = None, 0
-                if is_forward := access.end > scan.position:
-                    scan.advance(now, access, unseen_span)
-                return is_forward
-        if self.candidate is None or not _is_continuation(self.candidate, access, unseen_span):
+    def __init__(self, file_size: int) -> None:
+        self.scans: list[Scan] = []
+        """Like each reader's candidates, in the order of their latest reads."""
+        self._candidates: dict[Hashable, list[Scan]] = {}
+        self._miss_counts: dict[Hashable, int] = {}
+        self._file_size = file_size
+
+    def get_candidate(self, reader: Hashable) -> Scan | None:
+        return next(reversed(self._candidates.get(reader, [])), None)
+
+    def count_interleaved_scans(self, scan: Scan) -> int:
+        """Return how many scans share the rate of the reader of `scan`."""
+        count = sum(each.is_interleaved for each in self.scans) if scan.is_interleaved else 1
+        return max(count // max(len(self._miss_counts), 1), 1)
+
+    def record_access(
+        self, now: float, access: Access, scan: Scan | None = None, unseen_span: int = 0, reader: Hashable = None
+    ) -> Scan | None:
+        """Return the scan that `access` moves forwards, which may be a new one.
+
+        `scan` is one to which it is known to belong. Before it, the reader has passed `unseen_span` unobserved.
+        """
+        scan = scan or next((each for each in reversed(self.scans) if each.is_continued_by(access)), None)
+        if scan is None or access.end <= scan.position:
+            for other in [scan] if scan else self.scans:
+                if (distance := other.position - access.offset) <= _MAX_GAP:
+                    other.look_behind = max(other.look_behind, distance)
+        if scan is None:
+            return self._record_miss(now, access, unseen_span, reader)
+        scan.miss_count = self._miss_counts[reader] = 0
+        if candidate := self.get_candidate(reader):
+            candidate.is_interleaved = True
+        if access.end <= scan.position:
+            return None
+        if len(self.scans) > 1:
+            scan.is_interleaved |= scan is not self.scans[-1]
+            self.scans = [each for each in self.scans if each is not scan and now - each.updated_at < _SCAN_TIMEOUT]
+            self.scans.append(scan)
+        scan.advance(now, access, unseen_span)
+        return scan
+
+    def _record_miss(self, now: float, access: Access, unseen_span: int, reader: Hashable) -> Scan | None:
+        candidates, miss_count = self._candidates.setdefault(reader, []), self._miss_counts.get(reader, 0)
+        if not (candidates and (candidate := candidates[-1]).is_continued_by(access, unseen_span)):
+            unseen_span = 0
             # In a small file, random reads are as close to each other as those of a scan.
             max_mean_gap = min(MAX_MEAN_GAP, self._file_size // 32)
-            self.candidate = Scan(access.offset, access.offset, now, max_mean_gap, max_mean_gap)
-        self.candidate.advance(now, access, unseen_span)
-        has_jumped = self._miss_count >= self.candidate.call_count
+            candidate = Scan(access.offset, access.offset, now, max_mean_gap, max_mean_gap)
+            if earlier := [each for each in candidates if each.is_continued_by(access)]:
+                candidates.remove(candidate := earlier[-1])
+                candidate.is_interleaved = True
+            candidates[:] = [*candidates[1 - MAX_SCAN_COUNT :], candidate]
+        candidate.advance(now, access, unseen_span)
+        has_jumped = miss_count >= candidate.call_count
         first_read_size = min(self._file_size, BLOCK_SIZE if has_jumped else _MIN_FIRST_READ_SIZE)
-        if self.candidate.gap_allowance >= 0 and self.candidate.is_established(first_read_size):
-            self.scan, self.candidate, self._miss_count = self.candidate, None, 0
-            return True
-        self._miss_count += 1
-        if self._miss_count > _MAX_MISS_COUNT:
-            self.scan = None
-        return False
-
-
-def _is_continuation(scan: Scan, access: Access, unseen_span: int) -> bool:
-    """An access may overlap the previous one by up to half of its own span."""
-    gap = access.offset - scan.position - unseen_span
-    return 2 * scan.position <= access.offset + access.end and gap <= scan.gap_allowance
+        if candidate.gap_allowance >= 0 and candidate.is_established(first_read_size):
+            self._miss_counts[reader] = 0
+            self.scans = [*self.scans[1 - MAX_SCAN_COUNT * len(self._miss_counts) :], candidates.pop()]
+            return candidate
+        self._miss_counts[reader] = miss_count + 1
+        for scan in self.scans:
+            scan.miss_count += candidate.call_count == 1
+        self.scans = [scan for scan in self.scans if scan.miss_count <= _MAX_MISS_COUNT * len(self._miss_counts)]
+        return None

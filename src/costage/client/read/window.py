@@ -42,15 +42,15 @@ class BlockSink(Protocol):
         """
 
     def discard_blocks(self, end: int) -> None:
-        """Do not store the offered blocks before the offset `end`."""
+        """Forget the blocks before the offset `end`, and do not store those that are still queued."""
 
     def unpin_blocks(self) -> None: ...
 
     def create_sink(self, path: str, content_id: int, size: int) -> "BlockSink":
         """Return the same cache for a file that is not open yet."""
 
-    def take_stored_size(self, start: int, end: int) -> int:
-        """Return how many bytes between the offsets were stored, and forget those before `end`."""
+    def count_stored_size(self, start: int, end: int) -> int:
+        """Return how many bytes between the offsets were stored."""
 
 
 class Target(NamedTuple):
