@@ -30,10 +30,11 @@ def measure_jobs(site: str, job_count: int, result_path: Path) -> list[dict[str,
     client = costage.Client()
     assert client.stage("/data/run", site=site).wait().state == "completed"
     command = ["sh", "-c", LAUNCHER, "sh", sys.executable, "-c", WORKER, str(result_path)]
+    (submit_directory := result_path.with_name("submit")).mkdir(exist_ok=True)
     results = []
     for _ in range(job_count):
         submitted_at = time.time()
-        job = client.submit("/data/run", command, site=site, workers=1)
+        job = client.submit("/data/run", command, site=site, workers=1, directory=submit_directory)
         acknowledged_at = time.time()
         assert job.wait().state == "completed", job.last_status
         started_at, imported_at, read_at = map(float, result_path.read_text().split())

@@ -149,7 +149,7 @@ def test_each_deletion_is_logged(testbed, run_costage):
 
 def test_priority_orders_the_queue(testbed, run_costage, tmp_path):
     archive_dataset(testbed, "priority", 1)
-    script = "echo $COSTAGE_JOB_ID >> order; until [ -e finish ]; do sleep 0.1; done"
+    script = "cd $COSTAGE_SUBMIT_DIRECTORY; echo $COSTAGE_JOB_ID >> order; until [ -e finish ]; do sleep 0.1; done"
     job_ids = []
     for _ in range(4):
         job_ids.append(run_costage(f"submit /data/priority --rate 1MB/s --time 1h -- sh -c '{script}'").strip())

@@ -44,7 +44,7 @@ def mount(testbed):
 
 def submit_script(script, directory, **options):
     options = {"site": "east", "workers": 2, "rate": "1MB/s", "directory": directory} | options
-    return costage.Client().submit(PATHS, ["sh", "-ec", f"shared={directory}; {script}"], **options)
+    return costage.Client().submit(PATHS, ["sh", "-ec", f"shared=$COSTAGE_SUBMIT_DIRECTORY; {script}"], **options)
 
 
 def read_outputs(directory):
@@ -250,10 +250,10 @@ def test_attempt_at_a_healed_site_cannot_replace_the_result_of_the_next_attempt(
 
 def test_attempt_without_its_agent_cannot_change_the_local_files_of_the_next_attempt(testbed, tmp_path):
     script = """
-        if mkdir first; then
-            echo $$ > first/process_id
-            until [ -e released ]; do sleep 0.1; done
-            mkdir continued
+        if mkdir $shared/first; then
+            echo $$ > $shared/first/process_id
+            until [ -e $shared/released ]; do sleep 0.1; done
+            mkdir $shared/continued
         fi
         echo $COSTAGE_SITE > result-{index}
     """

@@ -188,9 +188,10 @@ def test_terminal_gets_a_progress_bar(run_costage):
 
 
 def test_run_relays_whole_lines_from_the_submitters_directory(run_costage, tmp_path):
-    script = 'printf "{index} $GREETING "; sleep 0.2; pwd; printf warning >&2'
+    (tmp_path / "name").write_text("world\n")
+    script = 'printf "{index} $GREETING "; sleep 0.2; cat name; printf warning >&2'
     result = run_costage(f"run /data/run1 --workers 3 -- sh -c '{script}'", env={"GREETING": "hello"})
-    assert sorted(result.stdout.splitlines()) == [f"{index} hello {tmp_path}" for index in range(3)]
+    assert sorted(result.stdout.splitlines()) == [f"{index} hello world" for index in range(3)]
     assert result.stderr.splitlines().count("warning") == 3
     assert "defaults: --site east --rate" in result.stderr
     assert "completed" in result.stderr.splitlines()[-1]
@@ -222,7 +223,7 @@ def test_name_makes_submission_idempotent_across_shells(run_costage):
 
 
 def test_retry_reruns_only_failed_shares(run_costage, read_json, tmp_path):
-    script = "echo {index} | tee -a runs; test {index} = 0 -o -e fixed"
+    script = "echo {index} | tee -a $COSTAGE_SUBMIT_DIRECTORY/runs; test {index} = 0 -o -e fixed"
     run_costage(f"run /data/run1 --workers 2 --name flaky --label batch -- sh -c '{script}'", 1)
     assert [job["name"] for job in read_json("queue --all --state failed --label batch")] == ["flaky"]
     assert "exit status 1" in run_costage("why flaky").stdout

@@ -35,7 +35,9 @@ TIMEOUT = 90
 CAN_ACCOUNTS_MOUNT = os.path.exists("/dev/fuse") and os.stat("/dev/fuse").st_mode & 0o006 == 0o006
 CAN_ACCOUNTS_MOUNT |= bool(os.environ.get("CI"))
 # The trap shows that the grace period is real: a SIGKILL that closely follows the SIGTERM would leave no file.
-WAITING_WORKER = "trap 'trap : TERM; sleep 1; sleep 0.5; touch stopped-{index}; exit 0' TERM; "
+WAITING_WORKER = (
+    "cd $COSTAGE_SUBMIT_DIRECTORY; trap 'trap : TERM; sleep 1; sleep 0.5; touch stopped-{index}; exit 0' TERM; "
+)
 WAITING_WORKER += "echo $$ > started-{index}; until [ -e finish ]; do sleep 0.2; done"
 
 
@@ -255,7 +257,9 @@ def test_cancellation_reaches_slurm_after_the_grace_period(slurm, alice):
 
 
 def test_scancel_cancels_the_job_although_its_workers_exit_with_0(slurm, alice):
-    job_id = alice.start_job(2, script="trap 'exit 0' TERM; echo $$ > started-{index}; sleep 300 & wait")
+    job_id = alice.start_job(
+        2, script="trap 'exit 0' TERM; echo $$ > $COSTAGE_SUBMIT_DIRECTORY/started-{index}; sleep 300 & wait"
+    )
     slurm.run_command("scancel", *slurm.list_jobs())
     assert "Slurm" in alice.wait_for_end(job_id, "cancelled", "cancelled")["reason"]
     assert not alice.has_live_workers()
@@ -272,7 +276,9 @@ def test_revocation_frees_the_allocation_for_another_users_job(slurm, alice, cre
 
 def test_job_that_slurm_cannot_start_is_revoked_or_cancelled_and_never_runs(slurm, alice):
     slurm.run_command("sbatch", f"--ntasks={SLOT_COUNT}", "--output=/dev/null", "--wrap=sleep 300")
-    revoked_id, cancelled_id = (alice.submit_job("--workers 1", "touch started") for _ in range(2))
+    revoked_id, cancelled_id = (
+        alice.submit_job("--workers 1", "touch $COSTAGE_SUBMIT_DIRECTORY/started") for _ in range(2)
+    )
     wait_until(lambda: len(slurm.list_jobs()) == 2, TIMEOUT, 0.2)
     alice.run_costage("cancel", cancelled_id)
     assert "Slurm did not start" in alice.wait_for_end(revoked_id, "revoked", "start_deadline")["reason"]
@@ -294,10 +300,10 @@ def test_node_failure_fails_the_job_and_its_retry_queues_until_the_node_returns(
 
 
 def test_jobs_run_once_across_restarts_of_the_agent_and_slurmctld(testbed, slurm, alice):
-    running_id = alice.start_job(2, script="echo run >> runs; " + WAITING_WORKER)
+    running_id = alice.start_job(2, script="echo run >> $COSTAGE_SUBMIT_DIRECTORY/runs; " + WAITING_WORKER)
     slurm.stop_daemon("slurmctld")
     try:
-        waiting_id = alice.submit_job("--workers 1", "echo run >> runs")
+        waiting_id = alice.submit_job("--workers 1", "echo run >> $COSTAGE_SUBMIT_DIRECTORY/runs")
         agent_log = Path(testbed.get_process("agent-east").log)
         wait_until(lambda: "scancel failed" in agent_log.read_text().rpartition("started attempt")[2], TIMEOUT)
         testbed.faults.kill_process("agent-east")
@@ -325,7 +331,7 @@ def test_jobs_run_once_across_restarts_of_the_agent_and_slurmctld(testbed, slurm
 def test_local_backend_runs_each_job_as_its_own_account(create_submitter, read_command):
     alice = create_submitter(ALICE, "west")
     files = "{files}" if CAN_ACCOUNTS_MOUNT else ""
-    script = f"cd $COSTAGE_SUBMIT_DIRECTORY; echo $BEARER_TOKEN_FILE $COSTAGE_FILE_LIST {files} > private-paths; "
+    script = f"echo $BEARER_TOKEN_FILE $COSTAGE_FILE_LIST $TMPDIR {files} > $COSTAGE_SUBMIT_DIRECTORY/private-paths; "
     script += WAITING_WORKER + f"; cd -; (grep ^Uid /proc/self/status; id -Gn; {read_command} | wc -c) > result"
     job_id = alice.start_job(1, "--output result", script)
     (private_paths,) = alice.read_files("private-paths")
@@ -345,5 +351,7 @@ def test_local_backend_runs_each_job_as_its_own_account(create_submitter, read_c
 @pytest.mark.parametrize(("user", "cause"), [("root", "system or service"), ("no-account", "does not exist")])
 def test_user_without_an_ordinary_account_runs_nothing(create_submitter, user, cause):
     submitter = create_submitter(user, "west")
-    status = submitter.wait_for_end(submitter.submit_job("--workers 1", "touch started"), "failed", "launch_failed")
+    status = submitter.wait_for_end(
+        submitter.submit_job("--workers 1", "touch $COSTAGE_SUBMIT_DIRECTORY/started"), "failed", "launch_failed"
+    )
     assert cause in status["reason"] and not submitter.read_files("started")

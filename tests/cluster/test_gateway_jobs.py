@@ -272,7 +272,8 @@ def test_refused_read_fails_only_its_own_task(testbed, tmp_path):
             file.write(b"part")
             file.fsync()
             file.abort()
-        script = f"""touch continue started{{index}}; until [ -e started0 -a -e started1 ]; do sleep 0.05; done
+        script = f"""cd $COSTAGE_SUBMIT_DIRECTORY
+            touch continue started{{index}}; until [ -e started0 -a -e started1 ]; do sleep 0.05; done
             [ {{index}} = 1 ] || ({sys.executable} reader.py . east {file.name} {TIMEOUT}; touch refused)
             until [ -e refused ]; do sleep 0.05; done
         """

@@ -283,7 +283,17 @@ def test_revoked_jobs_that_skip_unreadable_files_do_not_report_success(testbed, 
                 (tmp_path / "reservation.started").touch()
 
     def start_job(worker_count, *command):
-        arguments = ["costage", "run", "/data/revoked", "--workers", worker_count, "--rate", "1MB/s", "--", *command]
+        arguments = [
+            "costage",
+            "run",
+            "/data/revoked",
+            "--workers",
+            worker_count,
+            "--rate",
+            "1MB/s",
+            "--shared-directory",
+        ]
+        arguments += ["--", *command]
         return testbed.start_command("east", arguments, cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
     testbed.archive_files(ArchiveFile(f"/data/revoked/{index}", 100_000) for index in range(2))

@@ -107,7 +107,8 @@ def test_environment_survives_a_restore_for_a_retry_and_is_deleted_at_completion
 
 
 def test_environment_of_a_waiting_job_survives_the_loss_of_all_etcd_and_broker_disks(testbed, run_costage, tmp_path):
-    run_costage("submit /data/input --name blocker -- sh -c 'until test -e released; do sleep 0.2; done'")
+    script = "until test -e $COSTAGE_SUBMIT_DIRECTORY/released; do sleep 0.2; done"
+    run_costage(f"submit /data/input --name blocker -- sh -c '{script}'")
     run_costage("submit /data/input --name waiting --after blocker -- printenv CUT", CUT="7")
     member_names, broker_names = ([each.name for each in testbed.list_processes(role)] for role in ("etcd", "broker"))
     for name in (*broker_names, *member_names):

@@ -136,39 +136,22 @@ def test_exclusion_moves_no_file_to_another_task(testbed, tmp_path, files_per_ta
     assert testbed.run_function("east", run_job) == paths[:4]
 
 
-@pytest.mark.parametrize("output", [(), "list"])
-def test_exclusion_reruns_the_tasks_whose_local_files_a_failed_task_has_removed(testbed, tmp_path, output):
-    paths = archive_files(testbed, f"/data/destructive{len(output)}", 3)
-    script = f"{LIST_SCRIPT}-{{index}}; mv list-{{index}} {tmp_path}/result-{{index}}; touch list; "
-    script += f"if [ {{index}} = 2 ]; then rm {tmp_path}/result-*; exit 1; fi"
-
-    def run_job():
-        job = submit_script(paths, script, tmp_path, workers=1, files_per_task=1, output=output)
-        assert "exit status 1; several workers" in job.wait(TIMEOUT).reason
-        assert job.retry(exclude=paths[2]).wait(TIMEOUT).state == "completed"
-
-    testbed.run_function("east", run_job)
-    assert sorted(path.read_text().strip() for path in tmp_path.glob("result-*")) == paths[:2]
-
-
-@pytest.mark.parametrize(("removed_index", "expected_run_count"), [(0, 2), (1, 1)])
-def test_exclusion_does_not_hide_what_a_cancelled_task_has_removed(
-    testbed, tmp_path, run_costage, removed_index, expected_run_count
-):
-    paths = archive_files(testbed, f"/data/cancelled{removed_index}", 2)
-    # The tasks start in any order.
-    script = "touch list; cd $COSTAGE_SUBMIT_DIRECTORY; rank=1; test -e first || cp $COSTAGE_FILE_LIST first; "
-    script += "cmp -s first $COSTAGE_FILE_LIST && rank=0; echo >> runs-$rank; echo $rank > result-$rank; "
-    script += f"test $rank = 0 || (rm result-{removed_index}; touch removed; sleep {TIMEOUT})"
+@pytest.mark.parametrize("end", ["exit 1", f"sleep {TIMEOUT}"], ids=["failed", "cancelled"])
+def test_excluded_task_leaves_the_local_files_of_the_others_whole(testbed, tmp_path, run_costage, end):
+    paths = archive_files(testbed, f"/data/destructive-{end.split()[0]}", 2)
+    script = "cp $COSTAGE_FILE_LIST result-{index}; shared=$COSTAGE_SUBMIT_DIRECTORY; test {index} = 1 || exit 0; "
+    script += f"until test -e $shared/result-0; do sleep 0.1; done; rm result-*; touch $shared/removed; {end}"
     job_id = testbed.run_function(
-        "east", lambda: submit_script(paths, script, tmp_path, workers=1, files_per_task=1, output="list").id
+        "east", lambda: submit_script(paths, script, tmp_path, workers=2, files_per_task=1, output=()).id
     )
     wait_until((tmp_path / "removed").exists, TIMEOUT)
     wait_until(lambda: '"completed_task_count": 1' in run_costage("status", job_id, "--json"), TIMEOUT)
-    run_costage("cancel", job_id)
-    run_costage("retry", job_id, "--exclude", *set(paths) - {(tmp_path / "first").read_text().strip()})
+    job = testbed.run_function(
+        "east", lambda: getattr(costage.Client().get_job(job_id), "wait" if "exit" in end else "cancel")()
+    )
+    run_costage("retry", job.id, "--exclude", paths[1])
     run_costage("wait", job_id)
-    assert (tmp_path / "result-0").exists() and (tmp_path / "runs-0").read_text() == "\n" * expected_run_count
+    assert [path.read_text().strip() for path in tmp_path.glob("result-*")] == paths[:1]
 
 
 def test_command_line_above_a_quarter_of_the_usual_stack_runs(testbed, run_costage):

@@ -44,7 +44,7 @@ DESTINATIONS = {
 
 def read_result(client, job, destination, directory):
     if destination == "local":
-        return b"".join(path.read_bytes() for path in directory.iterdir())
+        return b"".join(path.read_bytes() for path in directory.glob("sums-*"))
     if destination == "stdout":
         return b"".join(chunk.data for chunk in job.read_logs() if chunk.log_name.endswith("stdout"))
     entries = client.list_directory(f"/outputs/operator/{job.id}", recursive=True)

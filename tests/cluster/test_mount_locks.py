@@ -246,7 +246,9 @@ def test_wait_for_a_directory_lock_is_no_wait_for_data(run_scenario, tmp_path):
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         assert (first / "count").exists()
         command = ["sh", "-ec", script, directory, str(tmp_path / "lookup")]
-        job = costage.Client().submit("/data/input", command, site="east", rate="1MB/s", directory=tmp_path)
+        job = costage.Client().submit(
+            "/data/input", command, site="east", rate="1MB/s", directory=tmp_path, shared_directory=True
+        )
         wait_until((tmp_path / "lookup").exists, 90)
         time.sleep(lock_time)
         assert not (tmp_path / "lookup.done").exists()

@@ -3,11 +3,17 @@
 import os
 import shutil
 import sys
+import zlib
 
+import msgspec
 import pytest
 
 import costage
-from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
+from costage.client.job_spec import build_job_spec
+from costage.model.jobs import JobKind
+from costage.model.paths import SNAPSHOT_VARIABLE
+from costage.protocol.job_api import SubmitJob
+from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology
 
 TIMEOUT = 90
 
@@ -80,15 +86,14 @@ def test_job_directories_below_the_submit_directory_are_not_taken_for_results(te
     assert status.state == "completed", status.reason
 
 
-@pytest.mark.parametrize(("redirection", "expected_state"), [(">", "failed"), (">>", "completed")])
-def test_tasks_that_overwrite_a_file_used_in_place_fail(testbed, tmp_path, redirection, expected_state):
+@pytest.mark.parametrize("redirection", [">", ">>"])
+def test_tasks_that_change_a_file_used_in_place_fail(testbed, tmp_path, redirection):
     (tmp_path / "skim").write_bytes(bytes(6 * 10**6))
     # A file that the command itself names would be copied.
     (tmp_path / "run.sh").write_text(f"cat $COSTAGE_FILE_LIST {redirection} skim; tail -c 9 skim > result.txt")
     command = ["sh", "run.sh"]
     status = testbed.run_function("east", lambda: submit_job(command, tmp_path).wait(TIMEOUT))
-    assert status.state == expected_state, status.reason
-    assert expected_state == "completed" or "'skim' was overwritten" in status.reason
+    assert (status.state, status.reason_code) == ("failed", "input_changed") and "'skim' has changed" in status.reason
 
 
 def test_output_glob_with_a_placeholder_is_refused(testbed, tmp_path):
@@ -121,44 +126,24 @@ def test_match_below_a_linked_directory_fails_the_task(testbed, tmp_path):
 
 
 def test_data_file_with_an_absolute_path_is_read_as_submitted(testbed, tmp_path):
-    (source := tmp_path / "source").mkdir()
-    (source / "cuts").write_text("submitted")
-    (source / "log").write_text("a")
-    script = f"touch {tmp_path}/started; until test -e {tmp_path}/edited; do sleep 0.1; done; "
-    script += "sed s/^/cut=/ $0 > result.txt; printf b >> $1"
-
-    def run_job():
-        job = submit_job(["sh", "-ec", script, f"{source}/cuts", f"{source}/log"], source, workers=1)
-        wait_until((tmp_path / "started").exists, TIMEOUT)
-        (source / "cuts").write_text("edited")
-        (tmp_path / "edited").touch()
-        assert job.wait(TIMEOUT).reason_code == "input_changed"
-        status = job.retry().wait(TIMEOUT)
-        assert (status.attempt, status.state, status.reason_code) == (1, "failed", "input_changed")
-        (source / "cuts").write_text("submitted")
-        return read_outputs(job.retry())
-
-    assert testbed.run_function("east", run_job) == {"0/result.txt": b"cut=submitted"}
-    assert (source / "log").read_text() == "abbb"
-
-
-def test_queued_job_fails_after_an_edit_of_its_data_and_loses_no_write(testbed, tmp_path):
     (tmp_path / "cuts").write_text("submitted")
-    (tmp_path / "log").write_text("a")
 
     def run_jobs():
-        script = "until test -e queued; do sleep 0.1; done; echo edited > cuts; printf b >> log"
+        script = "until test -e $COSTAGE_SUBMIT_DIRECTORY/queued; do sleep 0.1; done; echo edited > cuts"
         editor = submit_job(["sh", "-c", script], tmp_path, workers=1, output=())
         commands = (
             ["sh", "-c", "tee $0.result < $0 > result.txt", f"{tmp_path}/cuts"],
-            ["sh", "-c", "text=$(cat $0); printf c$text | tee $0 > result.txt", f"{tmp_path}/log"],
+            ["sh", "-c", f"cat {tmp_path}/cuts | tee {tmp_path}/copy > result.txt"],
         )
         jobs = [submit_job(command, tmp_path, workers=1, after=editor) for command in commands]
+        successor = submit_job(["cp", "cuts", "seen"], tmp_path, workers=1, output=(), after=editor)
         (tmp_path / "queued").touch()
-        return [(status.state, status.reason_code) for status in (job.wait(TIMEOUT) for job in jobs)]
+        assert jobs[0].wait(TIMEOUT).state == successor.wait(TIMEOUT).state == "completed"
+        assert [notice.reason_code for notice in jobs[0].last_status.notices] == ["files_dropped"]
+        return costage.open(f"/outputs/demo/{jobs[0].id}/0/result.txt").read(), read_outputs(jobs[1])
 
-    assert testbed.run_function("east", run_jobs) == [("failed", "input_changed"), ("completed", "")]
-    assert (tmp_path / "log").read_text() == "cab" and (tmp_path / "cuts.result").exists()
+    assert testbed.run_function("east", run_jobs) == (b"submitted", {"0/result.txt": b"submitted"})
+    assert [(tmp_path / name).read_text() for name in ("copy", "seen")] == ["submitted", "edited\n"]
 
 
 def test_script_reads_a_neighbor_of_the_submit_directory_but_cannot_create_one(testbed, tmp_path):
@@ -194,27 +179,51 @@ def test_mistyped_submission_is_refused_and_leaves_no_copy(testbed, tmp_path):
     testbed.run_function("east", submit_jobs)
 
 
-@pytest.mark.parametrize(
-    ("script", "expected_code"),
-    [
-        ("cat {source}/cuts", "input_changed"),
-        ("cd {source}; cat c*", "input_changed"),
-        ("cat <> {source}/cuts", "input_changed"),
-        ("echo {source}/cuts; cat cuts {source}/run.sh", ""),
-        ("echo b 1<> {source}/cuts; cat {source}/cuts", ""),
-    ],
-)
-def test_task_fails_if_its_script_reads_an_edited_original(testbed, tmp_path, script, expected_code):
-    (source := tmp_path / "source").mkdir()
-    (source / "cuts").write_text("submitted")
-    (source / "run.sh").write_text(script.format(source=source))
+def test_stored_snapshot_is_encrypted_and_its_key_is_hidden_from_tasks(testbed, tmp_path):
+    (tmp_path / ".env").write_text(secret := os.urandom(50_000).hex())
 
     def run_job():
-        command = f"until test -e {tmp_path}/edited; do sleep 0.1; done; sh run.sh > result.txt"
-        job = submit_job(["sh", "-ec", command], source, workers=1)
-        (source / "cuts").write_text("edited")
-        (tmp_path / "edited").touch()
-        return job.wait(TIMEOUT)
+        client, root = costage.Client(), "/outputs/.snapshots/demo"
+        outputs = read_outputs(submit_job(["sh", "-c", "cat .env > a.txt; env > b.txt"], tmp_path, workers=1))
+        assert outputs["0/a.txt"] == secret.encode() and b"COSTAGE_SUBMIT_DIRECTORY_" not in outputs["0/b.txt"]
+        return [client.open(entry.path).read() for entry in client.list_directory(root)]
 
-    status = testbed.run_function("east", run_job)
-    assert (status.state == "completed", status.reason_code) == (not expected_code, expected_code)
+    snapshots = testbed.run_function("east", run_job)
+    assert snapshots
+    for data in snapshots:
+        assert secret[:40].encode() not in data
+        with pytest.raises(zlib.error):
+            zlib.decompress(data)
+
+
+def test_unencrypted_snapshot_of_release_0_3_is_used(testbed, tmp_path):
+    def run_job():
+        client, path = costage.Client(), "/outputs/.snapshots/demo/release-0.3"
+        entries = [[b"cuts", 0o100644, 0, b"stored", False], [b"link", 0o120000, 0, bytes(tmp_path / "cuts"), True]]
+        with client.open(path, "wb") as file:
+            file.write(zlib.compress(msgspec.msgpack.encode({"entries": entries, "version": 1})))
+        options = {"site": "east", "workers": 1, "rate": "1MB/s", "output": "*.txt", "directory": tmp_path}
+        environment = os.environ | {SNAPSHOT_VARIABLE: path}
+        spec = build_job_spec(
+            JobKind.COMPUTE, "/data/run", ["sh", "-c", "cat cuts link > a.txt"], environment=environment, **options
+        )
+        return read_outputs(client.get_job(client.session.call(SubmitJob(spec, "east")).id))
+
+    (tmp_path / "cuts").write_text(" linked")
+    assert testbed.run_function("east", run_job) == {"0/a.txt": b"stored linked"}
+
+
+@pytest.mark.parametrize("output", [(), "*.txt"])
+def test_name_is_refused_after_an_edit_of_the_script(testbed, tmp_path, output):
+    def submit_twice():
+        options = {"name": f"edited{len(output)}", "output": output, "workers": 1}
+        job = submit_job(["sh", "run.sh", "result.txt"], tmp_path, **options)
+        assert job.wait(TIMEOUT).state == "completed"
+        assert submit_job(["sh", "run.sh", "result.txt"], tmp_path, **options).id == job.id
+        (tmp_path / "run.sh").write_text("echo 2 > $1")
+        with pytest.raises(costage.ConflictError, match=r"different version of run\.sh"):
+            submit_job(["sh", "run.sh", "result.txt"], tmp_path, **options)
+
+    (tmp_path / "run.sh").write_text("echo 1 > $1")
+    (tmp_path / "result.txt").write_text("trial")
+    testbed.run_function("east", submit_twice)

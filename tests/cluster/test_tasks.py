@@ -54,7 +54,9 @@ def archive_dataset(testbed):
 
 def submit_tasks(script, directory, **options):
     options = {"files_per_task": 1, "workers": 2, "rate": "1MB/s", "output": "sum", "directory": directory} | options
-    return costage.Client().submit("/data/run", ["sh", "-ec", f"shared={directory}; {script}"], site="east", **options)
+    return costage.Client().submit(
+        "/data/run", ["sh", "-ec", f"shared=$COSTAGE_SUBMIT_DIRECTORY; {script}"], site="east", **options
+    )
 
 
 def start_waiting_job(directory, **options):
@@ -227,7 +229,7 @@ def test_run_draws_progress_bars_and_each_attempt_keeps_its_logs(testbed, tmp_pa
         text.extend(screen.read(65536) or b"")
         return text
 
-    script = "[ {index} = 0 ] || if [ -e finish ]; then echo second; "
+    script = "cd $COSTAGE_SUBMIT_DIRECTORY; [ {index} = 0 ] || if [ -e finish ]; then echo second; "
     script += "else until [ -e drawn ]; do sleep 0.1; done; echo first; false; fi"
     options = ["--site", "east", "--rate", "1MB/s", "--files-per-task", "6", "--name", "bars"]
     controller, terminal = pty.openpty()

@@ -50,7 +50,7 @@ def mount(testbed):
 
 def submit_command(command, directory, dataset=PATHS, **options):
     options = {"site": "east", "workers": 2, "rate": "1MB/s", "directory": directory} | options
-    command = ["sh", "-ec", f"shared={directory}; {command}"] if isinstance(command, str) else command
+    command = ["sh", "-ec", f"shared=$COSTAGE_SUBMIT_DIRECTORY; {command}"] if isinstance(command, str) else command
     return costage.Client().submit(dataset, command, **options)
 
 
@@ -441,7 +441,7 @@ def test_tasks_read_earlier_outputs_without_etcd(testbed, tmp_path):
     def start_job():
         for index in range(6):
             save_output(f"/outputs/demo/inputs/{index}", b"x")
-        script = "touch copies; until [ -e proceed ]; do sleep 0.1; done; cat {files} >> copies"
+        script = "cd $shared; touch copies; until [ -e proceed ]; do sleep 0.1; done; cat {files} >> copies"
         return submit_command(script, tmp_path, "/outputs/demo/inputs", files_per_task=1).id
 
     job_id = testbed.run_function("east", start_job)

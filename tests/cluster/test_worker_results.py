@@ -1,6 +1,7 @@
 """A job completes only with its whole result, and leaves no process behind."""
 
 import os
+import re
 import shutil
 import signal
 import stat
@@ -135,70 +136,50 @@ def test_placeholder_that_is_a_python_variable_is_refused_unless_escaped(run_cos
     assert run_costage(*arguments, 'index = 7; print(f"{{index}}", {index})').stdout == "7 0\n"
 
 
+def read_versions(directory, name):
+    assert not (directory / name).exists()
+    return [(path / name).read_text() for path in sorted(directory.glob("costage-*[0-9]/*"))]
+
+
 @pytest.mark.parametrize("write", ["echo {index} > histos", "rm -f histos; (echo {index}; sleep 1) > histos"])
-def test_workers_that_overwrite_each_other_fail_the_job(run_script, write):
+def test_workers_that_write_one_path_keep_every_version(run_script, tmp_path, write):
     result = run_script("sleep 0.{index}; " + write, worker_count=4)
-    assert result.returncode == 1 and "overwrote 'histos'" in result.stderr
+    assert result.returncode == 0 and "several tasks or runs wrote 'histos'" in result.stderr
+    assert read_versions(tmp_path, "histos") == [f"{index}\n" for index in range(4)]
 
 
 @pytest.mark.parametrize(
-    ("script", "options"),
-    [
-        ("for year in 2017 2018; do cat $COSTAGE_FILE_LIST > sums_$year.txt; done", []),
-        ("path=$(printf 'd/%.0s' $(seq 257)); mkdir -p $path; cat $COSTAGE_FILE_LIST > $path/result.txt", []),
-        ("cat $COSTAGE_FILE_LIST > .result", []),
-        ("tee tables/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
-        ("exec > sum.txt; cd -P tables; tee rows.csv < $COSTAGE_FILE_LIST", ["--output=sum.txt"]),
-        ("tee $COSTAGE_SUBMIT_DIRECTORY/rows.csv < $COSTAGE_FILE_LIST > sum.txt", ["--output=sum.txt"]),
-        (
-            "exec > sum; cd $COSTAGE_SUBMIT_DIRECTORY; cat $COSTAGE_FILE_LIST > .fit.tmp; md5sum .fit.tmp",
-            ["--output=sum"],
-        ),
-        ("mkdir -p ../results; cat $COSTAGE_FILE_LIST > ../results/sum.txt; md5sum ../results/sum.txt", []),
-        ("tee $COSTAGE_SUBMIT_DIRECTORY/rows.txt < $COSTAGE_FILE_LIST > sum.txt", ["--output=*.txt"]),
-    ],
+    ("name", "kept_name"),
+    [("d/" * 257 + "result",) * 2, (".result",) * 2, ("../results/sum", "_parent/results/sum")],
+    ids=["deep", "hidden", "neighbor"],
 )
-def test_consecutive_tasks_that_overwrite_a_file_fail_the_job(run_script, tmp_path, tmp_path_factory, script, options):
-    (tmp_path / "tables").symlink_to(tmp_path_factory.mktemp("scratch"))
-    (tmp_path / "analyze.sh").write_text(script)
-    result = run_script("sh analyze.sh", "--files-per-task=2", *options)
-    assert result.returncode == 1 and "several workers overwrote" in result.stderr
+def test_consecutive_tasks_that_write_one_path_keep_every_version(run_script, tmp_path, name, kept_name):
+    result = run_script(f"mkdir -p $(dirname {name}); cat $COSTAGE_FILE_LIST > {name}", "--files-per-task=2")
+    assert result.returncode == 0 and not (tmp_path / name).exists(), result.stderr
+    assert "".join(read_versions(tmp_path, kept_name)).splitlines() == sorted(f"/data/{name}" for name in NAMES)
 
 
 @require_mount
-def test_runs_of_a_single_task_that_overwrite_a_local_file_fail_the_job(run_script):
-    result = run_script("md5sum < {file} > sum")
-    assert result.returncode == 1 and "overwrote or removed 'sum'" in result.stderr
+def test_runs_of_a_single_task_that_write_one_path_keep_every_version(run_script, tmp_path):
+    result = run_script("cat {file} > copy")
+    assert result.returncode == 0 and "several tasks or runs wrote 'copy'" in result.stderr
+    assert sorted(read_versions(tmp_path, "copy")) == sorted(f"{name}\n" for name in NAMES)
 
 
-@pytest.mark.parametrize(
-    ("text", "program", "expected_status"),
-    [("$PPID", "ls", 0), ("$PPID", "cat", 1), ("1", "cat", 0), ("{index}", "ls", 1), ("{index}", "cat", 1)],
-)
-def test_undeclared_file_may_be_overwritten_only_if_no_data_is_lost(run_script, text, program, expected_status):
-    script = "exec > sum; cd $COSTAGE_SUBMIT_DIRECTORY; until [ {index} = 0 -o -e 0 ]; do sleep 0.05; done; "
-    script += f"echo {text} > marker; touch {{index}}; until [ -e 1 ]; do sleep 0.05; done; {program} marker"
-    result = run_script(script, "--output=sum", worker_count=2)
-    assert result.returncode == expected_status == ("overwrote 'marker'" in result.stderr), result.stderr
-
-
-def test_lost_task_does_not_repeat_its_append_to_a_local_file(run_script, run_costage, tmp_path):
-    script = "echo {index} >> rows; if mkdir lost; then echo $PPID > parent; sleep 600; fi"
+@pytest.mark.parametrize("append", ["echo {index} >> rows", "echo {index} | dd of=rows bs=1 seek=4 conv=notrunc"])
+def test_lost_task_does_not_repeat_its_append_to_a_local_file(run_script, run_costage, tmp_path, append):
+    (tmp_path / "rows").write_text("old\n")
+    script = f"{append}; cd $COSTAGE_SUBMIT_DIRECTORY; if mkdir lost; then echo $PPID > parent; sleep 600; fi"
     job_id = run_script(script, "--files-per-task=2", verb="submit").stdout.strip()
     reaper_id = wait_until(lambda: (tmp_path / "parent").exists() and (tmp_path / "parent").read_text())
     psutil.Process(int(reaper_id)).parent().kill()
-    result, rows = run_costage("wait", job_id), (tmp_path / "rows").read_text().split()
-    assert sorted(rows) == ["0", "1"]
-    assert result.returncode == 1 and "would repeat its appends to 'rows'" in result.stderr
-    assert "every other file to which it appends" in result.stderr
-    (tmp_path / "rows").write_text(f"{rows[1]}\n")
-    assert run_costage("retry", job_id).returncode == run_costage("wait", job_id).returncode == 0
-    assert sorted((tmp_path / "rows").read_text().split()) == ["0", "1"]
+    assert run_costage("wait", job_id).returncode == 0
+    assert read_versions(tmp_path, "rows") == ["old\n0\n", "old\n1\n"]
 
 
 def test_trial_result_that_a_task_writes_again_is_an_output(run_script, run_costage, tmp_path):
     (tmp_path / "trial.txt").write_text("100\n")
-    script = "echo 1 > own.txt; echo 100 1<> trial.txt; touch -m trial.txt"
+    script = "echo 1 > own.txt; echo 100 > trial.txt; touch -m trial.txt"
     result = run_script(script, "--files-per-task=2", "--output=*.txt", "--wait", verb="submit")
     assert result.returncode == 0, result.stderr
     rows = run_costage("cat", f"/outputs/demo/{result.stdout.strip()}/*/*.txt").stdout.split()
@@ -218,21 +199,20 @@ def test_signal_interrupts_no_timestamp_change(run_script, tmp_path):
     assert result.returncode == 0, result.stderr
 
 
-def test_retried_task_does_not_overwrite_a_finished_tasks_file(run_script, run_costage, tmp_path):
-    script = "test {index} = 0 -o -e repaired && cat $COSTAGE_FILE_LIST > result.txt"
+def test_retry_neither_repeats_an_append_nor_replaces_a_finished_tasks_file(run_script, run_costage, tmp_path):
+    script = "echo {index} >> rows; test {index} = 0 -o -e repaired"
     submission = run_script(script, "--files-per-task=2", "--wait", verb="submit")
-    assert "exit status 1" in submission.stderr
+    job_id, failed_path = submission.stdout.strip(), Path(submission.stderr.split("its files are in ")[1].split()[0])
+    assert "exit status 1" in submission.stderr and (failed_path / "rows").read_text() == "1\n"
+    assert re.search(f"task files:? +{failed_path.parent}$", run_costage("status", job_id).stdout, re.MULTILINE)
     (tmp_path / "repaired").touch()
-    job_id = submission.stdout.strip()
-    for _ in range(2):
-        assert run_costage("retry", job_id).returncode == 0
-        result = run_costage("wait", job_id)
-        assert result.returncode == 1 and "overwrote 'result.txt'" in result.stderr
+    assert run_costage("retry", job_id).returncode == run_costage("wait", job_id).returncode == 0
+    assert read_versions(tmp_path, "rows") == ["0\n", "1\n"]
 
 
-def test_workers_may_append_to_one_file_and_rewrite_their_own(run_script, tmp_path):
+def test_workers_in_a_shared_directory_may_append_to_one_file(run_script, tmp_path):
     script = "touch started; for n in 1 2 3 4; do echo $n >> log; echo $n > state-{index}; sleep 0.1; done"
-    assert run_script(script, worker_count=4).returncode == 0
+    assert run_script(script, "--shared-directory", worker_count=4).returncode == 0
     assert len((tmp_path / "log").read_text().split()) == 16
 
 
@@ -240,7 +220,7 @@ def test_workers_may_append_to_one_file_and_rewrite_their_own(run_script, tmp_pa
 def test_no_process_outlives_its_job(run_script, run_costage, tmp_path, end):
     script = "(setsid sh -c 'trap \"\" TERM; echo $$ > child; exec sleep 600' &> /dev/null &); "
     script += "until [ -s child ]; do sleep 0.05; done; echo $PPID > parent; until [ -e exit ]; do sleep 0.1; done"
-    job_id = run_script(script, verb="submit").stdout.strip()
+    job_id = run_script(f"cd $COSTAGE_SUBMIT_DIRECTORY; echo $TMPDIR > tmp; {script}", verb="submit").stdout.strip()
     wait_until(lambda: (tmp_path / "parent").exists() and (tmp_path / "parent").read_text())
     child_id, parent_id = (int((tmp_path / name).read_text()) for name in ("child", "parent"))
     parent = psutil.Process(parent_id)
@@ -256,13 +236,16 @@ def test_no_process_outlives_its_job(run_script, run_costage, tmp_path, end):
                     process.send_signal(signal_number)
         assert run_costage("wait", job_id).returncode == (end != "exit")
         wait_until(lambda: not is_running(child_id), 10)
+        if end != "kill_supervisor_and_reaper":
+            wait_until(lambda: not os.path.exists((tmp_path / "tmp").read_text().strip()), 10)
     finally:
         if is_running(child_id):
             os.kill(child_id, signal.SIGKILL)
 
 
 def test_agent_starts_with_a_corrupt_attempt_store_and_keeps_its_job(testbed, run_script, run_costage, tmp_path):
-    job_id = run_script("echo >> runs; until [ -e finish ]; do sleep 0.1; done", verb="submit").stdout.strip()
+    script = "cd $COSTAGE_SUBMIT_DIRECTORY; echo >> runs; until [ -e finish ]; do sleep 0.1; done"
+    job_id = run_script(script, verb="submit").stdout.strip()
     wait_until((tmp_path / "runs").exists)
     testbed.faults.kill_process("agent-east")
     for path in Path(testbed.get_process("agent-east").data_directory).glob("attempts-v1.sqlite*"):

@@ -38,8 +38,8 @@ class GatewayError(Exception):
     """An HTTP error status, or a broken connection."""
 
 
-def run_costage(*arguments, input=b""):
-    result = subprocess.run([*COSTAGE_COMMAND, *map(str, arguments)], input=input, capture_output=True)
+def run_costage(*arguments, input=b"", cwd=None):
+    result = subprocess.run([*COSTAGE_COMMAND, *map(str, arguments)], input=input, cwd=cwd, capture_output=True)
     message = result.stderr.decode(errors="replace").strip()[-900:]
     if result.returncode == 0:
         return result.stdout

@@ -35,6 +35,8 @@ class JobLoad:
         self._site = site
         self._recorder = recorder
         self._history_directory = history_directory
+        # Each task copies its submit directory, so that is not the repository.
+        self._submit_directory = tempfile.mkdtemp()
         self._client = costage.Client()
         self._job_numbers = itertools.count()
 
@@ -52,9 +54,9 @@ class JobLoad:
                 result["job"] = self._client.stage(dataset, **options).id
             elif interface == "command":
                 flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-                result["job"] = int(run_costage("submit", dataset, *flags, "--", *command))
+                result["job"] = int(run_costage("submit", dataset, *flags, "--", *command, cwd=self._submit_directory))
             else:
-                result["job"] = self._client.submit(dataset, command, **options).id
+                result["job"] = self._client.submit(dataset, command, directory=self._submit_directory, **options).id
         return result.job
 
     def _follow_job(self, job_id, cancel_time=None):

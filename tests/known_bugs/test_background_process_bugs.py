@@ -4,14 +4,14 @@ import subprocess
 import sys
 
 from tests.known_bugs.support import TIMEOUT, check_promise, mark_known_bug
-from tests.unit.test_killed_background_processes import MARK_DRAIN
+from tests.unit.worker.test_killed_background_processes import MARK_DRAIN
 
 SUPERVISOR_PROGRAM = f"""
 import os, sys
-from costage.worker import processes, reaper
+from costage.worker.process import reaper, workers
 {MARK_DRAIN}
-request = reaper.CommandRequest(["sh", "-c", sys.argv[1]], ".", dict(os.environ), "stdout", "stderr", False)
-assert processes.WorkerProcess().run_command(request) == 0
+request = reaper.CommandRequest(["sh", "-c", sys.argv[1]], ".", dict(os.environ), "stdout", "stderr")
+assert workers.WorkerProcess().run_command(request).exit_status == 0
 """
 HELPER_PROGRAM = """
 import os, signal, time

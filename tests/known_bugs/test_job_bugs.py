@@ -12,7 +12,6 @@ from tests.known_bugs.support import (
     read_output,
     run_costage,
     run_script,
-    submit_script,
     wait_for_job,
 )
 
@@ -58,30 +57,3 @@ def test_python_import_does_not_block_a_named_checkpoint(testbed, tmp_path):
     script = f": {{files}}; cd $COSTAGE_MOUNT/outputs/demo; {sys.executable} -c 'import json; open(\"state\")'"
     status = run_script(testbed, script, tmp_path)
     check_promise(status.state == "completed", status.reason)
-
-
-@mark_known_bug("K9")
-def test_tasks_do_not_overwrite_a_result_in_a_cache_directory(testbed, tmp_path):
-    status = run_script(testbed, "mkdir -p .cache; cat $COSTAGE_FILE_LIST > .cache/result", tmp_path, files_per_task=1)
-    check_promise(status.state != "completed", f"completed with only {(tmp_path / '.cache/result').read_text()!r}")
-
-
-@mark_known_bug("K10")
-def test_data_file_with_a_computed_path_is_read_as_submitted(testbed, tmp_path):
-    (source := tmp_path / "source").mkdir()
-    (source / "cuts").write_text("submitted")
-    script = f"parent={tmp_path}; until test -e $parent/edited; do sleep 0.1; done; cat $parent/source/cuts > result"
-    job_id = submit_script(testbed, script, source, output="result")
-    (source / "cuts").write_text("edited")
-    (tmp_path / "edited").touch()
-    status = wait_for_job(testbed, job_id)
-    content, _ = read_output(testbed, f"/outputs/demo/{job_id}/0/result")
-    check_promise(status.state != "completed" or content == b"submitted", f"completed with {content!r}")
-
-
-@mark_known_bug("R8-6")
-def test_old_trial_result_is_not_extended_under_another_name(testbed, tmp_path):
-    for name in ["trial", *(f"newer-{index}" for index in range(64))]:
-        (tmp_path / name).write_text("100")
-    status = run_script(testbed, "mv trial sum; echo 1 >> sum", tmp_path, output="sum")
-    check_promise(status.state != "completed", "saved the trial's result")

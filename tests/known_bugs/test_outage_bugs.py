@@ -10,7 +10,7 @@ from tests.known_bugs.support import TIMEOUT, archive_dataset, check_promise, ma
 def test_no_command_starts_after_a_cancellation_while_the_agent_is_down(testbed, tmp_path):
     archive_dataset(testbed)
     script = "test ! -e first || touch second; touch first; until test -e cancelled; do sleep 0.1; done"
-    job_id = submit_script(testbed, f": {{file}}; {script}", tmp_path)
+    job_id = submit_script(testbed, f": {{file}}; cd $COSTAGE_SUBMIT_DIRECTORY; {script}", tmp_path)
     wait_until((tmp_path / "first").exists, TIMEOUT)
     testbed.faults.kill_process("agent-east")
     try:

@@ -27,7 +27,7 @@ def directory(tmp_path):
 
 
 def create_queue(directory, rank):
-    fields = {"command": (), "working_directory": "", "environment": {}, "output_globs": (), "output_directory": ""}
+    fields = {"command": (), "working_directory": "", "environment": {}, "job": None, "output_directory": ""}
     shares = [Share(index, 1, []) for index in range(TASK_COUNT)]
     launch = Launch(**fields, shares=shares, grace_period=0, worker_count=4, supervisor_width=2)
     return TaskQueue(directory, launch, rank, ProgressRecorder(directory.get_progress_path(rank)))

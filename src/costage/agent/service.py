@@ -182,7 +182,6 @@ class AgentService:
 
     def _handle_broker_reply(self, sent_at: float, reply: AgentReply) -> None:
         self._reconciler.handle_broker_reply(sent_at, reply)
-        self._jobs.handle_broker_reply(sent_at, reply)
 
     def _build_report(self) -> AgentReport:
         return replace(

@@ -9,7 +9,15 @@ from costage.broker.storage.outputs import OutputNames, has_equal_bytes
 from costage.broker.storage.uploads import UploadManager
 from costage.model.errors import AccessDeniedError, ConflictError, UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import STARVATION_CODE, Job, JobState, JobStatus, find_stop_notice, merge_usages
+from costage.model.jobs import (
+    STARVATION_CODE,
+    Job,
+    JobState,
+    JobStatus,
+    find_stop_notice,
+    merge_usages,
+    select_task_notices,
+)
 from costage.model.paths import get_job_output_directory
 from costage.model.state import Change
 from costage.model.tasks import (
@@ -105,15 +113,13 @@ def merge_task_results(job: Job, status: JobStatus, report: JobReport) -> JobSta
     if not report.state.is_final:
         return replace(status, finished_tasks=unite_task_sets(status.finished_tasks, finished_tasks))
     status = replace(status, usages=merge_usages(status.usages, report.usages), backend_wait=None)
-    if report.overwriting_tasks is not None:
-        status = replace(
-            status,
-            overwriting_tasks=unite_task_sets(status.overwriting_tasks, report.overwriting_tasks),
-            unreported_attempts=tuple(attempt for attempt in status.unreported_attempts if attempt != report.attempt),
-        )
+    status = replace(status, task_notices=select_task_notices((*status.task_notices, *report.task_notices)))
+    if report.has_seen_exit:
+        attempts = tuple(attempt for attempt in status.unreported_attempts if attempt != report.attempt)
+        status = replace(status, unreported_attempts=attempts)
     merged, failed_tasks = status, encode_task_set(report.failed_worker_indexes)
-    if report.finished_tasks is not None and not job.spec.output_globs:
-        # Such tasks share a directory, so the agent may find at the end that they overwrote each other's files.
+    if report.finished_tasks is not None and not job.spec.all_output_globs:
+        # Without `FinishTask`, the agent may learn of a failed read only after it has reported the task's success.
         merged = replace(merged, finished_tasks=subtract_task_set(merged.finished_tasks, failed_tasks))
     if status.state.is_final:
         # The job's token ended with that state, so a task that exited afterwards may have been refused anything.

@@ -46,6 +46,7 @@ def command(job: str, as_json: bool) -> None:
             "started": format_time(status.started_at),
             "ended": format_time(status.ended_at),
             "finished tasks": f"{status.completed_task_count} of {status.task_count}" if status.task_count else None,
+            "task files": status.task_directory if status.started_at and status.state != JobState.COMPLETED else None,
             "retries": status.attempt or None,
             f"failed {'tasks' if status.task_count > status.worker_count else 'workers'}": ", ".join(
                 map(str, status.failed_worker_indexes)

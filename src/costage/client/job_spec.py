@@ -12,6 +12,7 @@ from typing import TypedDict, TypeVar, Unpack
 
 import msgspec
 
+from costage.client.snapshots import compute_script_digests
 from costage.model.errors import UsageError
 from costage.model.jobs import JobKind, JobSpec, RevokePolicy
 from costage.model.paths import URL_PREFIX, normalize_path
@@ -133,7 +134,8 @@ def build_job_spec(
     arguments = _check_command(command, directory, environment)
     if spec.all_output_globs or not spec.after:  # A dependency may write the script into the submit directory.
         _check_script(arguments, directory, environment)
-    return msgspec.structs.replace(spec, command=arguments, working_directory=directory, environment=environment)
+    spec = msgspec.structs.replace(spec, command=arguments, working_directory=directory, environment=environment)
+    return msgspec.structs.replace(spec, script_digests=compute_script_digests(spec)) if spec.name else spec
 
 
 def build_resource_changes(options: RetryOptions) -> ResourceChanges:

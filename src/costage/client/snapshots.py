@@ -1,4 +1,4 @@
-"""The copy of a submit directory with which each task of a job with `--output` starts."""
+"""The copy of a submit directory with which each task starts."""
 
 import base64
 import contextlib
@@ -9,17 +9,17 @@ import re
 import stat
 import time
 import zlib
-from collections import deque
-from collections.abc import Sequence
+from collections import defaultdict, deque
+from collections.abc import Collection, Mapping, Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path, PurePath
 from typing import TYPE_CHECKING
 
 import msgspec
 
-from costage.model.errors import PathNotFoundError, QuotaExceededError, UsageError
+from costage.model.errors import IntegrityError, PathNotFoundError, QuotaExceededError, UsageError
 from costage.model.jobs import JobSpec
-from costage.model.paths import SNAPSHOT_ROOT, SNAPSHOT_VARIABLE
+from costage.model.paths import SNAPSHOT_KEY_VARIABLE, SNAPSHOT_ROOT, SNAPSHOT_VARIABLE, STATE_PREFIX
 from costage.model.units import format_size
 from costage.protocol.job_api import SubmitJob
 
@@ -30,9 +30,12 @@ MAX_TOTAL_SIZE = 50 * 10**6
 MAX_ENTRY_COUNT = 1000
 MAX_DATA_FILE_SIZE = 5 * 10**6
 """For a file that is neither code nor named in the command. Each task copies the snapshot."""
+LISTED_NAME_COUNT = 5
 _MAX_INLINE_SIZE = 24_000
+_NONCE = bytes(12)
+"""A key is derived from its plaintext, so it encrypts no other."""
 _SAVE_TIMEOUT = 120.0
-CODE_SUFFIXES = (".py", ".sh", ".C", ".cc", ".cpp", ".cxx", ".h", ".so", ".pcm", ".jl", ".R")
+_CODE_SUFFIXES = (".py", ".sh", ".C", ".cc", ".cpp", ".cxx", ".h", ".so", ".pcm", ".jl", ".R")
 _ENVIRONMENT_MARKERS = ("pyvenv.cfg", "conda-meta")
 
 
@@ -43,8 +46,10 @@ class SnapshotEntry(msgspec.Struct, frozen=True, array_like=True):
     """In nanoseconds. make and ROOT's ACLiC compare it."""
     data: bytes = b""
     """A file's content, or a link's target."""
-    is_shared_file: bool = False
-    """Whether this is a link to a regular file that no task may overwrite."""
+    is_linked_file: bool = False
+    """Releases up to 0.3 set it without `linked_size`."""
+    linked_size: int | None = None
+    """For a link to a file that exceeds the limits, its size. `modified_at` is then that file's."""
 
 
 class DirectorySnapshot(msgspec.Struct, frozen=True):
@@ -63,8 +68,24 @@ def may_match(names: Sequence[str], pattern: str) -> bool:
     return True
 
 
+def _is_code(name: PurePath, status: os.stat_result) -> bool:
+    return name.suffix in _CODE_SUFFIXES or ".so." in name.name or bool(status.st_mode & stat.S_IXUSR)
+
+
 class SnapshotBuilder:
-    def __init__(self, directory: str, command: Sequence[str], output_globs: Sequence[str]) -> None:
+    def __init__(
+        self,
+        directory: str,
+        command: Sequence[str],
+        output_globs: Sequence[str],
+        overrides: Mapping[str, str | None] | None = None,
+    ) -> None:
+        """`overrides` has, by name, the path to copy instead, or None to omit the entry."""
+        self._overrides = overrides or {}
+        self._added_names: defaultdict[str, set[str]] = defaultdict(set)
+        """By directory."""
+        for name in filter(self._overrides.get, self._overrides):
+            self._added_names[os.path.dirname(name) or "."].add(os.path.basename(name))
         self.oversized_names: list[str] = []
         self._root = Path(directory)
         self._words = set(re.findall(r"[\w.+-]+", text := " ".join(command))) | set(re.findall(r"\w+", text))
@@ -91,6 +112,17 @@ class SnapshotBuilder:
             self._add_file(name, status)
         return DirectorySnapshot(self._entries)
 
+    def _get_path(self, name: PurePath) -> Path:
+        return self._root / (self._overrides.get(str(name)) or name)
+
+    def _list_names(self, directory: PurePath) -> list[str]:
+        names = {*os.listdir(self._get_path(directory)), *self._added_names.get(str(directory), ())}
+        return sorted(
+            name
+            for name in names
+            if not name.startswith(STATE_PREFIX) and self._overrides.get(str(directory / name), True)
+        )
+
     def _is_named(self, name: PurePath) -> bool:
         return not self._words.isdisjoint(name.parts[:1])
 
@@ -101,16 +133,15 @@ class SnapshotBuilder:
         return os.path.realpath(self._root / name) == self._token_path
 
     def _rank_file(self, name: PurePath, status: os.stat_result) -> int:
-        is_code = name.suffix in CODE_SUFFIXES or ".so." in name.name or status.st_mode & stat.S_IXUSR
-        return 0 if name.name in self._words else 1 if is_code else 2
+        return 0 if name.name in self._words else 1 if _is_code(name, status) else 2
 
     def _list_children(self, directory: PurePath, max_count: int) -> list[tuple[PurePath, os.stat_result]]:
         """Add the entry of `directory`, and return its children unless it is used in place."""
-        path = self._root / directory
+        path = self._get_path(directory)
         if directory.name == "__pycache__":
             return []
         try:
-            names = sorted(os.listdir(path))
+            names = self._list_names(directory)
             if self._is_in_output_directory(directory):
                 names = sorted(child.name for child in os.scandir(path) if child.is_dir(follow_symlinks=False))
         except OSError as error:
@@ -127,19 +158,28 @@ class SnapshotBuilder:
         children = []
         for name in names:
             with contextlib.suppress(FileNotFoundError, PermissionError):
-                children.append((directory / name, (path / name).lstat()))
+                children.append((directory / name, self._get_path(directory / name).lstat()))
         return children
 
-    def _use_in_place(self, name: PurePath) -> list[tuple[PurePath, os.stat_result]]:
-        """Through a link, workers would write their outputs over each other's and over the user's files."""
+    def _use_in_place(
+        self, name: PurePath, status: os.stat_result | None = None
+    ) -> list[tuple[PurePath, os.stat_result]]:
+        """Through a link, workers would write their outputs over each other's and over the user's files.
+
+        `status` is that of a file which exceeds the limits.
+        """
         if os.path.isdir(self._root / name):
             if self._is_in_output_directory(name) or any(pattern.is_relative_to(name) for pattern in self._globs):
                 self._entries.append(SnapshotEntry(bytes(name), stat.S_IFDIR))
                 return []
         elif self._may_be_output(name):
             return []
-        is_shared_file = os.path.isfile(path := self._root / name) and not self._is_token(name)
-        self._entries.append(SnapshotEntry(bytes(name), stat.S_IFLNK, data=bytes(path), is_shared_file=is_shared_file))
+        entry = SnapshotEntry(bytes(name), stat.S_IFLNK, data=bytes(self._get_path(name)))
+        if status:
+            entry = msgspec.structs.replace(
+                entry, modified_at=status.st_mtime_ns, is_linked_file=True, linked_size=status.st_size
+            )
+        self._entries.append(entry)
         return []
 
     def _may_be_output(self, name: PurePath) -> bool:
@@ -148,7 +188,7 @@ class SnapshotBuilder:
         return any(fnmatchcase(str(path), pattern) for pattern in patterns for path in (name, *name.parents))
 
     def _add_file(self, name: PurePath, status: os.stat_result) -> None:
-        path = self._root / name
+        path, oversized_status = self._get_path(name), None
         if name in self._globs:
             return  # The result of an earlier run.
         if stat.S_ISLNK(status.st_mode) and self._may_be_output(name) and os.path.isfile(path):
@@ -158,9 +198,11 @@ class SnapshotBuilder:
         )
         with contextlib.suppress(OSError):
             if stat.S_ISLNK(status.st_mode) and (os.path.isdir(path) or not self._may_be_output(name)):
-                target = os.path.relpath(os.path.realpath(path), os.path.realpath(self._root))
+                target = os.path.relpath(
+                    os.path.realpath(self._root / name.parent / os.readlink(path)), os.path.realpath(self._root)
+                )
                 if not target.startswith(".."):
-                    link = os.path.relpath(self._root / target, path.parent)
+                    link = os.path.relpath(self._root / target, self._root / name.parent)
                     return self._entries.append(SnapshotEntry(bytes(name), stat.S_IFLNK, data=os.fsencode(link)))
             elif stat.S_ISREG(status.st_mode) and not self._is_token(name):
                 if status.st_size <= size_limit and self._remaining_count:
@@ -171,12 +213,27 @@ class SnapshotBuilder:
                     self._remaining_count -= 1
                     return
                 self.oversized_names.append(str(name))
-        self._use_in_place(name)
+                oversized_status = status
+        self._use_in_place(name, oversized_status)
 
 
-def _format_names(names: Sequence[str]) -> str:
-    first_names, other_count = sorted(names)[:5], len(names) - 5
-    return ", ".join(map(repr, first_names)) + (f" and {other_count} more" if other_count > 0 else "")
+def format_names(names: Collection[str], *, has_more: bool = False) -> str:
+    """With `has_more`, `names` may be only the first ones."""
+    first_names, other_count = sorted(names)[:LISTED_NAME_COUNT], len(names) - LISTED_NAME_COUNT
+    suffix = " and more" if has_more else f" and {other_count} more"
+    return ", ".join(map(repr, first_names)) + suffix * (other_count > 0)
+
+
+def compute_script_digests(spec: JobSpec) -> dict[str, str]:
+    """Return `JobSpec.script_digests`. Other files that the command names may be its results."""
+    digests = {}
+    for word in {*spec.command, *re.findall(r"[\w.+@/-]+", " ".join(spec.command))}:
+        with contextlib.suppress(OSError):
+            status = (path := Path(spec.working_directory, word)).stat()
+            is_own_file = stat.S_ISREG(status.st_mode) and path.is_relative_to(spec.working_directory)
+            if is_own_file and _is_code(path, status) and status.st_size <= MAX_TOTAL_SIZE:
+                digests[word] = hashlib.sha256(path.read_bytes()).hexdigest()[:16]
+    return digests
 
 
 def _save_snapshot(client: "Client", path: str, data: bytes, directory: str) -> None:
@@ -203,34 +260,52 @@ def attach_snapshot(client: "Client", spec: JobSpec, *, is_dry_run: bool) -> Job
             format_size(MAX_TOTAL_SIZE),
             MAX_ENTRY_COUNT,
             format_size(MAX_DATA_FILE_SIZE),
-            _format_names(builder.oversized_names),
+            format_names(builder.oversized_names),
         )
     if is_dry_run:
         return spec
     if len(data) <= _MAX_INLINE_SIZE:
-        reference = base64.urlsafe_b64encode(data).decode()
+        variables = {SNAPSHOT_VARIABLE: base64.urlsafe_b64encode(data).decode()}
     else:
+        from cryptography.hazmat.primitives.ciphers.aead import AESGCM  # Slow to import, and most jobs need none.
+
+        # Equal snapshots share one output. The key is stored only in the job's environment, which is encrypted.
+        key = hashlib.sha256(b"snapshot key" + data).digest()
+        data = AESGCM(key).encrypt(_NONCE, data, None)
         # With the hour in its name, a snapshot that is old enough to be collected gets no new job.
         name = f"{int(time.time() // 3600)}-{hashlib.sha256(data).hexdigest()}"
         reference = f"{SNAPSHOT_ROOT}/{client.get_identity().user}/{name}"
+        variables = {SNAPSHOT_VARIABLE: reference, SNAPSHOT_KEY_VARIABLE: key.hex()}
         try:
             client.stat(reference)
         except PathNotFoundError:
             # The copy of a refused job would count against the quota.
-            trial = msgspec.structs.replace(spec, environment=spec.environment | {SNAPSHOT_VARIABLE: reference})
+            trial = msgspec.structs.replace(spec, environment=spec.environment | variables)
             if not spec.name:  # A repetition must be exact. Otherwise the save reports a full quota, with its size.
                 trial = msgspec.structs.replace(trial, output_globs=(), optional_output_globs=())
             client.session.call(SubmitJob(trial, client.session.site, is_dry_run=True))
             _save_snapshot(client, reference, data, spec.working_directory)
-    return msgspec.structs.replace(spec, environment=spec.environment | {SNAPSHOT_VARIABLE: reference})
+    return msgspec.structs.replace(spec, environment=spec.environment | variables)
 
 
-def load_snapshot(reference: str) -> DirectorySnapshot:
+def _decrypt_snapshot(reference: str, data: bytes, key: str) -> bytes:
+    from cryptography.exceptions import InvalidTag
+    from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+    try:
+        return AESGCM(bytes.fromhex(key)).decrypt(_NONCE, data, None)
+    except InvalidTag:
+        raise IntegrityError(f"{reference} was replaced after the job's submission") from None
+
+
+def load_snapshot(reference: str, key: str | None) -> DirectorySnapshot:
+    """The outputs of releases up to 0.3 have no `key`."""
     if reference.startswith("/"):
         from costage.client.client import Client
 
         with Client().open(reference) as file:
             data = file.read()
+        data = _decrypt_snapshot(reference, data, key) if key else data
     else:
         data = base64.urlsafe_b64decode(reference)
     return msgspec.msgpack.decode(zlib.decompress(data), type=DirectorySnapshot)

@@ -206,6 +206,8 @@ class NoticeKind(enum.StrEnum):
     RATE_REDUCED = "rate_reduced"
     WARNING = "warning"
     """A worker makes no progress for a cause that the reservation does not cover. The rate is unchanged."""
+    TASK = "task"
+    """Tells what became of a successful task's files or processes. It is no part of the reservation."""
 
 
 class Notice(msgspec.Struct, frozen=True):
@@ -216,6 +218,19 @@ class Notice(msgspec.Struct, frozen=True):
     """The rate that each worker gets."""
     task_index: int | None = None
     """Set for `TASK_REVOKED`."""
+
+
+_MAX_TASK_NOTICE_COUNT = 12
+_MAX_NOTICE_COUNT_PER_CODE = 3
+
+
+def select_task_notices(notices: Iterable[Notice]) -> tuple[Notice, ...]:
+    """Keep the first few distinct notices of each reason code, because every task may give its own."""
+    by_code: dict[str, list[Notice]] = {}
+    for notice in dict.fromkeys(notices):
+        by_code.setdefault(notice.reason_code, []).append(notice)
+    selected = (notice for group in by_code.values() for notice in group[:_MAX_NOTICE_COUNT_PER_CODE])
+    return tuple(selected)[:_MAX_TASK_NOTICE_COUNT]
 
 
 MAX_USAGE_VALUE = 2**52
@@ -324,10 +339,10 @@ class JobStatus(Record, frozen=True):
     """A restore may give the job's file ids to other files."""
     archived_output_size: int = 0
     """The part of `output_size` that outputs in segments use."""
-    overwriting_tasks: bytes = b""
-    """The tasks that ended after a write over another task's local file, and were not seen to restore its content."""
     unreported_attempts: tuple[int, ...] = ()
-    """The launched attempts whose `overwriting_tasks` no agent has reported."""
+    """The launched attempts whose workers no agent has seen exit."""
+    task_notices: tuple[Notice, ...] = ()
+    """Those of the tasks that have succeeded, in any attempt."""
     was_completed: bool = False
     """A restore has undone the job's completion, after which nothing tracked the changes to its outputs."""
 

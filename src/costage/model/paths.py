@@ -11,6 +11,9 @@ SNAPSHOT_ROOT = f"{OUTPUT_ROOT}/.snapshots"
 """Has a directory for each user, with the copies of submit directories. No user's name starts with a dot."""
 SNAPSHOT_VARIABLE = "COSTAGE_SUBMIT_DIRECTORY_CONTENT"
 """In a job's stored environment: its snapshot, or the path of that."""
+SNAPSHOT_KEY_VARIABLE = "COSTAGE_SUBMIT_DIRECTORY_KEY"
+STATE_PREFIX = ".costage-"
+"""Of costage's own entries in a local directory."""
 URL_PREFIX = "costage://"
 MAX_PATH_LENGTH = 4096
 LOCK_NAME = re.compile(r"((?<![bc])lock|lockfile|lck|mutex|\.pid)$", re.IGNORECASE)
@@ -69,3 +72,8 @@ def parse_job_output_path(path: str) -> tuple[int | None, int | None]:
     """Return the job id of a path below `/outputs/USER/JOB`, and the task index of one below `JOB/INDEX`."""
     match = _JOB_OUTPUT_PATH.match(path)
     return (int(match[1]), int(match[2]) if match[2] else None) if match else (None, None)
+
+
+def get_task_state_directory(submit_directory: str, user: str, job_id: int, submitted_at: float) -> str:
+    """Return the local directory with the running and failed tasks of a job without `--output`."""
+    return f"{submit_directory.rstrip('/')}/{STATE_PREFIX}{user}/{job_id}-{submitted_at * 1000:.0f}"

@@ -51,6 +51,8 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     recall_size: int = 0
     notices: tuple[Notice, ...] = ()
     failed_worker_indexes: tuple[int, ...] = ()
+    task_directory: str = ""
+    """For a job whose changes return to its submit directory: where the files of running and failed tasks are."""
     workers: tuple[WorkerUsage, ...] = ()
     """Empty in listings."""
     suggested_options: dict[str, str] = msgspec.field(default_factory=dict)

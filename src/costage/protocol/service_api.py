@@ -63,8 +63,9 @@ class JobReport(msgspec.Struct, frozen=True):
     """The bytes that the workers of this attempt have been given so far."""
     retry_id: str | None = None
     """That of the attempt, whose number a later retry can get after a restore. None matches any."""
-    overwriting_tasks: bytes | None = b""
-    """In a final report, a bitmap for `JobStatus.overwriting_tasks`; None if the agent has lost its records."""
+    has_seen_exit: bool = True
+    """False in a final report if the agent has lost its records, so that the workers may still run."""
+    task_notices: tuple[Notice, ...] = ()
 
 
 class DiskLoad(msgspec.Struct, frozen=True):

@@ -1,5 +1,7 @@
 """Operations on directory trees of any depth. `shutil.rmtree` and `os.walk` raise RecursionError in a deep one."""
 
+import contextlib
+import os
 import subprocess
 from pathlib import Path
 
@@ -10,7 +12,15 @@ def _run_utility(*arguments: str | Path) -> bytes:
 
 
 def remove_tree(path: Path) -> None:
-    _run_utility("rm", "-rf", "--one-file-system", "--", path)
+    with contextlib.suppress(OSError):
+        path.rmdir()  # Most temporary directories are empty, and need no process.
+    if os.path.lexists(path):
+        _run_utility("rm", "-rf", "--one-file-system", "--", path)
+    if os.path.lexists(path):
+        _run_utility(
+            "find", path, "-xdev", "-type", "d", "!", "-perm", "-700", "-exec", "/bin/chmod", "u+rwx", "{}", ";"
+        )
+        _run_utility("rm", "-rf", "--one-file-system", "--", path)
 
 
 def measure_directory_size(path: Path) -> int:

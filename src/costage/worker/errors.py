@@ -1,6 +1,7 @@
 """The failure of a share."""
 
-from collections.abc import Iterable
+LOSS_CODES = ("workers_lost", "terminated", "mount_failed")
+"""Failures of a task that its command did not cause."""
 
 
 class ShareError(Exception):
@@ -9,9 +10,3 @@ class ShareError(Exception):
     def __init__(self, reason_code: str, message: str) -> None:
         super().__init__(message)
         self.reason_code = reason_code
-
-
-class OverwriteError(ShareError):
-    def __init__(self, reason: str, overwritten_tasks: Iterable[int] = ()) -> None:
-        super().__init__("output_overwritten", reason)
-        self.overwritten_tasks = tuple(sorted(overwritten_tasks))

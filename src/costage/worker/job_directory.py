@@ -10,12 +10,10 @@ from typing import Literal
 
 import msgspec
 
-from costage.model.shares import list_placeholders
+from costage.model.jobs import Notice
+from costage.worker.job_description import JobDescription
 
 STREAMS = ("stdout", "stderr")
-LEASE_EXPIRED_CODE = "site_unreachable"
-LOSS_CODES = ("workers_lost", "terminated", "mount_failed", LEASE_EXPIRED_CODE)
-"""Failures of a task that its command did not cause."""
 _MAX_GATEWAYS_LENGTH = 1 << 16
 
 
@@ -29,30 +27,18 @@ class Share(msgspec.Struct, frozen=True):
 
 class Launch(msgspec.Struct, frozen=True, kw_only=True):
     version: Literal[1] = 1
+    job: JobDescription
     command: tuple[str, ...]
     working_directory: str
     environment: dict[str, str]
     shares: list[Share]
-    output_globs: tuple[str, ...]
     output_directory: str
     """`/outputs/USER/JOB`"""
     grace_period: float
     worker_count: int = 1
     """Of the whole job, in processes."""
-    task_count: int = 1
     supervisor_width: int | None = None
     """With `files_per_task`, the workers of each supervisor, which take `shares` in turn."""
-    attempt: int = 0
-    submitted_at: float = 0.0
-    overwriting_tasks: bytes = b""
-    """`JobStatus.overwriting_tasks`"""
-    retry_id: str | None = None
-    """`JobStatus.retry_id`, or None with `--on-revoke requeue`, which asks for every rerun in advance."""
-
-    @property
-    def has_several_runs(self) -> bool:
-        """Whether a task runs its command more than once."""
-        return "file" in list_placeholders(self.command) and any(len(task.paths) > 1 for task in self.shares)
 
 
 class Assignments(msgspec.Struct, frozen=True):
@@ -70,8 +56,7 @@ class ShareResult(msgspec.Struct, frozen=True):
     """Empty if the share succeeded and its outputs are saved."""
     reason: str = ""
     version: Literal[1] = 1
-    overwritten_tasks: tuple[int, ...] = ()
-    """The tasks whose local files this one has destroyed."""
+    notices: tuple[Notice, ...] = ()
 
 
 def _list_task_indexes(directory: Path, suffix: str) -> list[int]:
@@ -89,8 +74,6 @@ class JobDirectory:
         self.launch_path = path / "launch.json"
         self.retry_id_path = path / "retry_id"
         self.token_path = path / "token"
-        self.lease_path = path / "lease"
-        """The Unix time until which the broker starts no other attempt."""
         self.locations_path = path / "locations"
         self.config_snapshot_path = path / "config"
         self.gateways_path = path / "gateways"
@@ -100,7 +83,6 @@ class JobDirectory:
         self.stop_path = path / f"stop{self.suffix}"
         """Exists once the agent has asked the backend to end the supervisors."""
         self.run_path = path / "run"
-        self.write_records_path = self.run_path / "writes"
         self.supervisor_log_path = self.run_path / f"supervisor{self.suffix}.log"
 
     def list_ranks(self) -> list[int]:
@@ -124,10 +106,6 @@ class JobDirectory:
     def list_tasks(self, suffix: str) -> list[int]:
         """Return the indexes of the tasks that have a file with `suffix`."""
         return _list_task_indexes(self.run_path, suffix)
-
-    def list_overwriting_tasks(self) -> list[int]:
-        """Return the tasks with an `ExpectedContent` that has passed no check."""
-        return _list_task_indexes(self.write_records_path, "expected")
 
     def get_progress_path(self, supervisor_rank: int) -> Path:
         return self.run_path / f"{supervisor_rank}.progress"

@@ -14,17 +14,22 @@ def signal_processes(process_ids: Iterable[int], signal_number: int) -> None:
             os.kill(process_id, signal_number)
 
 
+def stop_processes(list_processes: Callable[[], Iterable[int]]) -> set[int]:
+    """Stop the processes that `list_processes` returns, including those that they fork meanwhile."""
+    stopped_ids: set[int] = set()
+    while new_ids := set(list_processes()) - stopped_ids:
+        signal_processes(new_ids, signal.SIGSTOP)
+        stopped_ids |= new_ids
+    return stopped_ids
+
+
 def kill_processes(list_processes: Callable[[], Iterable[int]]) -> set[int]:
     """Kill the processes that `list_processes` returns, and return their ids.
 
     All are stopped first. Otherwise one could fork, or take the end of a pipe for the end of its input and complete a
     truncated output.
     """
-    stopped_ids: set[int] = set()
-    while new_ids := set(list_processes()) - stopped_ids:
-        signal_processes(new_ids, signal.SIGSTOP)
-        stopped_ids |= new_ids
-    signal_processes(stopped_ids, signal.SIGKILL)
+    signal_processes(stopped_ids := stop_processes(list_processes), signal.SIGKILL)
     return stopped_ids
 
 

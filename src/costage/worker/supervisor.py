@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -25,28 +25,18 @@ from costage.model.shares import needs_mount
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
 from costage.protocol.unfinished_outputs import find_unfinished_output
 from costage.protocol.worker_api import Reservation, RunStart, TaskStart
-from costage.worker.collisions import TaskWrites
-from costage.worker.command import expand_commands
-from costage.worker.errors import OverwriteError, ShareError
+from costage.worker.errors import LOSS_CODES, ShareError
 from costage.worker.first_reads import load_first_blocks
-from costage.worker.job_directory import LOSS_CODES, STREAMS, JobDirectory, Launch, Share, ShareResult
-from costage.worker.lease import AttemptLease
+from costage.worker.job_directory import STREAMS, JobDirectory, Launch, Share, ShareResult
 from costage.worker.meter import SupervisorMeter
 from costage.worker.mount import MAX_MOUNT_RATE, UNMOUNT_TIMEOUT, Mount
-from costage.worker.named_files import NamedFiles
-from costage.worker.outputs import find_outputs, list_linked_outputs
-from costage.worker.overwrites import detect_overwrites
-from costage.worker.private_directory import PrivateDirectories, PrivateDirectory
+from costage.worker.process.reaper import DRAIN_TIMEOUT, CommandReply, CommandRequest
+from costage.worker.process.workers import ProcessSet
 from costage.worker.process_tree import kill_descendants
-from costage.worker.processes import ProcessSet
-from costage.worker.publication import preload_client, publish_outputs
-from costage.worker.reaper import DRAIN_TIMEOUT, CommandRequest
 from costage.worker.stale_mounts import remove_stale_mounts
-from costage.worker.submit_tree import SubmitTree
 from costage.worker.task_queue import ProgressRecorder, TaskQueue
+from costage.worker.task_runner import Task, TaskRunner, write_lines
 from costage.worker.task_tokens import TaskTokens
-from costage.worker.write_records import WriteRecords
-from costage.worker.write_tracer import TRACE_VARIABLE, WriteTracer
 
 _POLL_INTERVAL = 0.05
 _MAX_PENDING_SAVE_COUNT = 4
@@ -63,20 +53,12 @@ class WorkerSupervisor:
         self._directory = directory
         self._launch = launch
         self._shares = shares
-        self._private_directories = PrivateDirectories(launch)
         self._tokens = TaskTokens(directory)
         self._results_path = directory.get_results_path(rank)
         self._results_lock = threading.Lock()
         self._mount_incident_path = directory.run_path / f"{rank}.mount_incidents"
         self._mounts: dict[int, Mount] = {}
         """By worker index."""
-        self._submit_tree = SubmitTree(launch.working_directory, str(directory.path.parent), bool(launch.output_globs))
-        self._write_records: WriteRecords | None = None
-        create_tracer = None
-        self._has_several_writers = launch.task_count > 1 or launch.has_several_runs
-        if (self._has_several_writers or launch.output_globs) and launch.environment.get(TRACE_VARIABLE) != "0":
-            self._write_records = WriteRecords(directory.write_records_path, launch)
-            create_tracer = functools.partial(WriteTracer, self._write_records, self._submit_tree)
         self._recorder = ProgressRecorder(directory.get_progress_path(rank))
         self._queue = TaskQueue(directory, launch, rank, self._recorder) if launch.supervisor_width else None
         self._task_indexes: dict[int, int] = {}
@@ -84,8 +66,7 @@ class WorkerSupervisor:
         self._has_failed = False
         """A reaper or the job directory has failed, so further tasks would fail too."""
         become_subreaper()
-        self._processes = ProcessSet(len(shares), create_tracer, directory.lease_path)
-        self._lease = AttemptLease(directory.lease_path)
+        self._processes = ProcessSet(len(shares))
         self._workers = {share.index: worker for share, worker in zip(shares, self._processes.workers, strict=True)}
         reservation = msgspec.json.decode(launch.environment["COSTAGE_RESERVATION"], type=Reservation)
         self._rate = reservation.rate
@@ -93,11 +74,12 @@ class WorkerSupervisor:
             reservation,
             directory.get_report_path(rank),
             self._log_notice,
-            launch.grace_period if launch.task_count > 1 else None,
+            launch.grace_period if launch.job.task_count > 1 else None,
         )
         for share in shares:
             self._meter.add_share(share, self._workers[share.index].reaper_id)
         self._environment = launch.environment | {COUNTER_DIRECTORY_VARIABLE: str(self._meter.directory.path)}
+        self._runner = TaskRunner(launch.job, self._environment, directory.run_path)
         # Otherwise `load_first_blocks` would leave a counter directory of its own behind.
         os.environ[COUNTER_DIRECTORY_VARIABLE] = str(self._meter.directory.path)
         self._gateway_monitor = None
@@ -114,13 +96,11 @@ class WorkerSupervisor:
         with self._results_path.open("xb") as results, contextlib.ExitStack() as stack:
             self._meter.start()
             stack.callback(self._meter.close)
-            stack.callback(self._private_directories.close)
+            stack.callback(self._runner.close)
             stack.callback(kill_descendants)
             try:
                 if needs_mount(self._launch.command):
                     self._start_mounts(stack)
-                if self._launch.output_globs:
-                    preload_client()
                 self._run_threads(os.fstat(results.fileno()))
             except ShareError as error:
                 print(error, file=sys.stderr)
@@ -140,13 +120,13 @@ class WorkerSupervisor:
         cleanup_thread.start()
         stack.callback(cleanup_thread.join, UNMOUNT_TIMEOUT)  # A short job would otherwise exit first.
         for mount in set(self._mounts.values()):
-            mount.wait_until_ready(lambda: self._check_outcome(0, self._mount_incident_path))
+            mount.wait_until_ready(lambda: self._check_outcome(self._mount_incident_path))
 
     def _start_mount(self, shares: list[Share]) -> Mount:
         log_path = self._mount_incident_path.with_suffix(f".{shares[0].index}.mount_log")
         list_path = log_path.with_suffix(".mount_files")
         # With the shares in order, read-ahead continues into each worker's next file.
-        _write_lines(list_path, [path for share in shares for path in share.paths])
+        write_lines(list_path, [path for share in shares for path in share.paths])
         environment = self._environment | {
             "COSTAGE_FILE_LIST": str(list_path),
             "COSTAGE_WORKER_THREADS": str(sum(share.thread_count for share in shares)),
@@ -209,7 +189,7 @@ class WorkerSupervisor:
 
     def _can_run_tasks(self) -> bool:
         try:
-            self._check_outcome(0, self._mount_incident_path)
+            self._check_outcome(self._mount_incident_path)
         except ShareError:
             return False
         return not self._has_failed
@@ -229,47 +209,19 @@ class WorkerSupervisor:
         saves: deque[threading.Thread] = deque()
         for task, next_task in self._iterate_tasks(worker):
             self._task_indexes[worker.index] = task.index
-            linked_files = []
-            with self._record_failure(task):
-                with (
-                    self._check_local_writes(task),
-                    self._meter.measure_task(worker.index, task.index),
-                    self._check_gateways(worker.index, task.index),
-                ):
-                    private_directory = self._run_task(worker.index, task, next_task)
-                if private_directory and self._queue:
-                    globs = self._launch.output_globs
-                    paths = list_linked_outputs(private_directory.path, globs, private_directory.is_unchanged)
-                    linked_files = [path.stat() for path in paths]
-                arguments = task, private_directory, linked_files
-                saves.append(threading.Thread(target=self._finish_task, args=arguments, daemon=True))
+            local_task = self._create_task(worker.index, task)
+            with self._record_failure(task, local_task):
+                with self._meter.measure_task(worker.index, task.index), self._check_gateways(worker.index, task.index):
+                    self._announce_task(worker.index, task, next_task)
+                    local_task.run(functools.partial(self._run_command, worker.index, task.index))
+                saves.append(threading.Thread(target=self._finish_task, args=(task, local_task), daemon=True))
                 saves[-1].start()
             self._meter.finish_share(worker.index, self._workers[worker.index].peak_memory_size)
             self._recorder.record_exit(task.index)
-            while len(saves) > (0 if linked_files else _MAX_PENDING_SAVE_COUNT):
+            while len(saves) > (0 if self._queue and local_task.must_commit_first else _MAX_PENDING_SAVE_COUNT):
                 saves.popleft().join()
         for thread in saves:
             thread.join()
-
-    @contextlib.contextmanager
-    def _check_local_writes(self, task: Share) -> Iterator[None]:
-        """A failed command is checked too, because an exclusion may keep it from running again."""
-        failure = None
-        try:
-            yield
-        except ShareError as error:
-            failure = error
-        try:
-            if self._write_records:
-                TaskWrites(self._write_records, self._submit_tree, task.index).check_contents()
-        except OverwriteError as error:
-            if failure:
-                error.args = (f"{failure}; {error}",)
-                if failure.reason_code in (*LOSS_CODES, "revoked"):
-                    error.reason_code = failure.reason_code
-            raise
-        if failure:
-            raise failure
 
     def _check_gateways(self, worker_index: int, task_index: int) -> contextlib.AbstractContextManager[None]:
         monitor = self._gateway_monitor
@@ -278,32 +230,29 @@ class WorkerSupervisor:
         )
 
     @contextlib.contextmanager
-    def _record_failure(self, task: Share) -> Iterator[None]:
+    def _record_failure(self, task: Share, local_task: Task) -> Iterator[None]:
         try:
             yield
         except ShareError as error:
             # A worker that got SIGTERM before its supervisor would fail every task that it took.
             self._has_failed |= error.reason_code in LOSS_CODES
-            # With `--output`, a task that has published its outputs stays finished.
-            tasks = error.overwritten_tasks if isinstance(error, OverwriteError) else ()
-            self._append_failure(task, error.reason_code, str(error), () if self._launch.output_globs else tasks)
+            reason_code, reason = error.reason_code, str(error)
         except OSError as error:
             self._has_failed = True
-            self._append_failure(task, "supervisor_failed", str(error))
+            reason_code, reason = "supervisor_failed", str(error)
         except Exception as error:
             # Such as RecursionError in a deep directory tree. The worker's thread must survive to take further tasks.
-            self._append_failure(task, "supervisor_failed", repr(error))
+            reason_code, reason = "supervisor_failed", repr(error)
+        else:
+            return
+        self._append_failure(task, reason_code, reason + local_task.abort(reason_code))
 
-    def _append_failure(
-        self, task: Share, reason_code: str, reason: str, overwritten_tasks: tuple[int, ...] = ()
-    ) -> None:
+    def _append_failure(self, task: Share, reason_code: str, reason: str) -> None:
         # A file name that is not UTF-8 has surrogates, which JSON cannot hold.
-        reason = reason.encode(errors="backslashreplace").decode()
-        self._append_result(ShareResult(task.index, reason_code, reason, overwritten_tasks=overwritten_tasks))
+        self._append_result(ShareResult(task.index, reason_code, reason.encode(errors="backslashreplace").decode()))
 
-    def _finish_task(self, task: Share, directory: PrivateDirectory | None, linked_files: list[os.stat_result]) -> None:
-        launch = self._launch
-        with self._record_failure(task):
+    def _finish_task(self, task: Share, local_task: Task) -> None:
+        with self._record_failure(task, local_task):
             if path := find_unfinished_output(self._directory.run_path, task.index):
                 raise ShareError(
                     "output_failed", f"{path} was not saved whole: its writer failed, was refused or did not close it"
@@ -314,136 +263,53 @@ class WorkerSupervisor:
             # The broker may record the task as finished before its result is on this disk.
             self._directory.get_task_path(task.index, "succeeded").touch()
             sync_directory(self._directory.run_path)
-            if directory:
-                directory.check_linked_directories(launch.output_globs)
-                names = find_outputs(
-                    directory.path, launch.output_globs, directory.is_unchanged, may_be_empty=not task.paths
-                )
-                directory.check_outputs(names)
-                publish_outputs(directory.path, directory.remove_aliases(names), launch.output_directory, task.index)
-            if self._write_records:
-                for status in linked_files:
-                    self._write_records.record_save(status)
-            self._append_result(ShareResult(task.index))
+            local_task.commit()
+            self._append_result(ShareResult(task.index, notices=tuple(local_task.notices)))
             self._recorder.record_success(task.index)
-            if directory:
-                self._private_directories.release_directory(directory)
 
     def _append_result(self, result: ShareResult) -> None:
         # Threads' appends are not atomic over NFS.
         with self._results_lock, self._results_path.open("ab") as results:
             results.write(msgspec.json.encode(result) + b"\n")
 
-    def _run_task(self, worker_index: int, task: Share, next_task: Share | None) -> PrivateDirectory | None:
-        launch, directory = self._launch, Path(self._launch.working_directory)
-        if self._mounts and self._queue:
-            output_directory, next_paths = (
-                f"{launch.output_directory}/{task.index}",
-                next_task.paths if next_task else [],
-            )
-            self._mounts[worker_index].announce_task(
-                TaskStart(worker_index, task.index, output_directory, task.paths, next_paths)
-            )
-        if not self._mounts:
-            load_first_blocks(task.paths, self._rate)
-        if not launch.output_globs:
-            self._run_commands(
-                worker_index,
-                task,
-                self._expand_commands(worker_index, task, launch.command),
-                directory,
-                {},
-                NamedFiles(),
-            )
-            return None
-        private = self._private_directories.create_directory(self._directory.get_task_path(task.index, "work"))
-        command = private.translate_command(launch.command, named_files := NamedFiles())
-        if self._write_records:
-            named_files.digests = self._private_directories.hash_named_originals(command, named_files)
-        commands = self._expand_commands(worker_index, task, command)
-        checked_commands = detect_overwrites(commands, private.path, launch.output_globs, private.is_unchanged)
-        with self._private_directories.check_linked_files(), private.record_reads(launch.output_globs):
-            self._run_commands(
-                worker_index,
-                task,
-                checked_commands,
-                private.path,
-                private.translate_search_paths(self._environment),
-                named_files,
-            )
-        if self._write_records:
-            named_files.finish_task(self._write_records)
-        private.neighbors.check_links(private.root)
-        return private
-
-    def _expand_commands(self, worker_index: int, task: Share, command: Sequence[str]) -> list[list[str]]:
-        mounted_paths = []
-        list_path = self._directory.get_task_path(task.index, "mounted_files")
-        if self._mounts:
-            mounted_paths = [self._mounts[worker_index].directory + path for path in task.paths]
-            _write_lines(list_path, mounted_paths)
-        link_directory = self._directory.get_task_path(task.index, "links")
-        return expand_commands(command, task.index, mounted_paths, str(list_path), link_directory)
-
-    def _run_commands(
-        self,
-        worker_index: int,
-        task: Share,
-        commands: Iterable[list[str]],
-        directory: Path,
-        variables: dict[str, str],
-        named_files: NamedFiles,
-    ) -> None:
-        list_path, incident_path = (self._directory.get_task_path(task.index, name) for name in ("files", "incidents"))
-        _write_lines(list_path, task.paths)
-        environment = self._environment | {
-            **variables,
-            "BEARER_TOKEN_FILE": str(self._tokens.write_token(worker_index, task.index)),
+    def _create_task(self, worker_index: int, task: Share) -> Task:
+        variables = {
             "COSTAGE_WORKER_INDEX": str(worker_index),
             "COSTAGE_WORKER_THREADS": str(task.thread_count),
-            "COSTAGE_TASK_INDEX": str(task.index),
-            "COSTAGE_FILE_LIST": str(list_path),
-            "COSTAGE_OUTPUT_DIRECTORY": f"{self._launch.output_directory}/{task.index}",
-            INCIDENT_FILE_VARIABLE: str(incident_path),
-            "PWD": str(directory),
+            INCIDENT_FILE_VARIABLE: str(self._directory.get_task_path(task.index, "incidents")),
         }
-        if self._mounts:
-            environment["COSTAGE_MOUNT"] = self._mounts[worker_index].directory
-        stdout_path, stderr_path = (str(self._directory.get_log_path(task.index, stream)) for stream in STREAMS)
-        is_private = bool(self._launch.output_globs)
-        for run_index, arguments in enumerate(commands):
-            while self._lease.is_expired() and not self._processes.is_stopping:
-                time.sleep(_POLL_INTERVAL)
-            self._processes.raise_if_stopping()
-            if run_index:
-                self._tokens.write_token(worker_index, task.index, run_index)
-                if self._mounts:
-                    self._mounts[worker_index].announce_task(RunStart(task.index, run_index))
-            request = CommandRequest(
-                arguments,
-                str(directory),
-                environment,
-                stdout_path,
-                stderr_path,
-                is_private,
-                task.index,
-                named_files.digests,
-                needs_tracer=self._has_several_writers or bool(named_files.digests),
-            )
-            try:
-                exit_status = self._workers[worker_index].run_command(request)
-            except ShareError:
-                self._check_outcome(0, incident_path)  # An incident is the cause of a SIGTERM.
-                raise
-            if self._mounts:
-                self._check_outcome(0, incident_path)  # The mount of a stopped job may never answer.
-                self._mounts[worker_index].require_reply()
-            self._check_outcome(exit_status, incident_path)
-            for path, is_submitted in self._workers[worker_index].opened_originals.items():
-                named_files.add_file(path, is_submitted)
+        mount = self._mounts[worker_index].directory if self._mounts else None
+        stdout_path, stderr_path = (self._directory.get_log_path(task.index, stream) for stream in STREAMS)
+        return self._runner.create_task(task.index, task.paths, mount, variables, (stdout_path, stderr_path))
 
-    def _check_outcome(self, exit_status: int, incident_path: Path) -> None:
-        """Raise unless the command read all that it asked for and succeeded."""
+    def _announce_task(self, worker_index: int, task: Share, next_task: Share | None) -> None:
+        if not self._mounts:
+            load_first_blocks(task.paths, self._rate)
+        elif self._queue:
+            output_directory = f"{self._launch.output_directory}/{task.index}"
+            self._mounts[worker_index].announce_task(
+                TaskStart(worker_index, task.index, output_directory, task.paths, next_task.paths if next_task else [])
+            )
+
+    def _run_command(self, worker_index: int, task_index: int, request: CommandRequest, run_index: int) -> CommandReply:
+        self._processes.raise_if_stopping()
+        request.environment["BEARER_TOKEN_FILE"] = str(self._tokens.write_token(worker_index, task_index, run_index))
+        if run_index and self._mounts:
+            self._mounts[worker_index].announce_task(RunStart(task_index, run_index))
+        incident_path = self._directory.get_task_path(task_index, "incidents")
+        try:
+            reply = self._workers[worker_index].run_command(request)
+        except ShareError:
+            self._check_outcome(incident_path)  # An incident is the cause of a SIGTERM.
+            raise
+        if self._mounts:
+            self._check_outcome(incident_path)  # The mount of a stopped job may never answer.
+            self._mounts[worker_index].require_reply()
+        self._check_outcome(incident_path)
+        return reply
+
+    def _check_outcome(self, incident_path: Path) -> None:
+        """Raise unless the command read all that it asked for."""
         if incident := read_first_incident(incident_path) or read_first_incident(self._mount_incident_path):
             raise ShareError(incident.kind, incident.message)
         if (notice := self._meter.stop_notice) and notice.reason_code == STARVATION_CODE:
@@ -451,11 +317,3 @@ class WorkerSupervisor:
         self._processes.raise_if_stopping()
         for mount in self._mounts.values():
             mount.raise_if_exited()
-        if exit_status < 0:
-            raise ShareError("worker_failed", f"killed by signal {-exit_status} ({signal.strsignal(-exit_status)})")
-        if exit_status:
-            raise ShareError("worker_failed", f"exit status {exit_status}")
-
-
-def _write_lines(path: Path, lines: list[str]) -> None:
-    path.write_text("".join(f"{line}\n" for line in lines), encoding="utf-8")

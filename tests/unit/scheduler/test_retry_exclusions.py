@@ -51,21 +51,13 @@ def test_failed_recall_stops_no_other_task(create_model, file_id, expected_count
     assert (status.reason_code, status.completed_task_count) == ("recall_failed", expected_count)
 
 
-@pytest.mark.parametrize(
-    ("overwriting_tasks", "expected_indexes"),
-    [(b"", [2]), (encode_task_set([2]), [2]), (encode_task_set([1]), [0, 2]), (None, [0, 2])],
-    ids=["no overwrite", "by a remaining task", "by the excluded task", "unknown"],
-)
-def test_exclusion_reruns_all_tasks_after_an_overwrite_in_any_attempt(
-    create_model, overwriting_tasks, expected_indexes
-):
+@pytest.mark.parametrize(("has_seen_exit", "expected_indexes"), [(True, [2]), (False, [0, 2])])
+def test_exclusion_of_a_task_that_may_still_run_reruns_all_tasks(create_model, has_seen_exit, expected_indexes):
     model, user = create_model({"a": 3}), Identity("demo")
     job_id = model.submit("/data/a", files_per_task=1)
-    for attempt, (tasks, exclude) in enumerate([(overwriting_tasks, ()), (b"", ("/data/a/0001",))]):
+    for attempt, (is_seen, exclude) in enumerate([(has_seen_exit, ()), (True, ("/data/a/0001",))]):
         site = model.wait_for_state(job_id, "running").site
-        report = JobReport(
-            job_id, attempt, JobState.FAILED, finished_tasks=encode_task_set([0]), overwriting_tasks=tasks
-        )
+        report = JobReport(job_id, attempt, JobState.FAILED, finished_tasks=encode_task_set([0]), has_seen_exit=is_seen)
         model.call(AgentReport(site, 0, jobs=(report,)))
         model.call(RetryJob(str(job_id), exclude=exclude), user)
     assert list_unfinished_tasks(model.state.jobs[job_id], model.state.job_statuses[job_id]) == expected_indexes
@@ -73,7 +65,7 @@ def test_exclusion_reruns_all_tasks_after_an_overwrite_in_any_attempt(
 
 def test_retry_waits_while_the_workers_of_a_silent_site_may_write_local_files(create_model):
     model, user = create_model({"a": 2}), Identity("demo")
-    job_id = model.submit("/data/a", runtime=3000, time_limit=3600)
+    job_id = model.submit("/data/a", runtime=3000, time_limit=3600, uses_shared_directory=True, is_resumable=True)
     model.advance_until(lambda: model.state.job_statuses[job_id].is_launched)
     model.unreachable.add("east")
     model.call(CancelJob(str(job_id)), user)

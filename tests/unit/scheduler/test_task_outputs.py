@@ -580,7 +580,7 @@ def test_output_of_an_excluded_task_outside_the_job_directory_refuses_a_selectio
     attempt, namespace = Attempt(model), model.core.context.namespace
     outputs = [attempt.save_file(f"skims/{index}", task_index=index) for index in range(2)]
     model.sites["east"].runs.clear()
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,), overwriting_tasks=b"")
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
     model.call(RetryJob("1", exclude=(namespace.resolve_dataset(["/data/a"])[1].path,)), USER)
     model.wait_for_state(1, "completed")
     if writer_kind:

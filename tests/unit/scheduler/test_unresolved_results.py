@@ -19,7 +19,7 @@ from tests.unit.scheduler.test_task_outputs import (  # noqa: F401
 
 def fail_last_task(attempt):
     attempt.model.sites["east"].runs.clear()
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,), overwriting_tasks=b"")
+    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
 
 
 @pytest.mark.parametrize("files_per_task", [None, 1])

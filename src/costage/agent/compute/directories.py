@@ -39,14 +39,6 @@ def create_job_directory(
     write_token(directory, token)
 
 
-def inherit_write_records(directory: JobDirectory, earlier_directories: Iterable[JobDirectory]) -> None:
-    """Move the records of local writes from the first of `earlier_directories` that has them."""
-    for earlier in earlier_directories:
-        with contextlib.suppress(OSError):  # The supervisors notice missing records.
-            earlier.write_records_path.rename(directory.write_records_path)
-            return
-
-
 def write_retry_id(directory: JobDirectory, retry_id: str) -> None:
     if retry_id:
         write_file(directory.retry_id_path, retry_id.encode())
@@ -76,10 +68,6 @@ def write_config_snapshot(directory: JobDirectory, config_path: Path) -> None:
     with contextlib.suppress(UsageError, FileNotFoundError):
         snapshot = encode_snapshot(config_path, config_path.read_bytes())
         _write_private_file(directory, directory.config_snapshot_path, snapshot)
-
-
-def write_lease(directory: JobDirectory, expires_at: float) -> None:
-    _write_private_file(directory, directory.lease_path, str(expires_at).encode())
 
 
 def write_token(directory: JobDirectory, token: str) -> None:
@@ -141,21 +129,12 @@ def read_outcome(directory: JobDirectory) -> tuple[list[ShareResult], str]:
             # A share whose line was cut short has no result, and so fails.
             with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 results.append(msgspec.json.decode(line, type=ShareResult))
-    return _fail_overwritten_tasks(results), read_supervisor_error(directory)
+    return results, read_supervisor_error(directory)
 
 
 def read_supervisor_error(directory: JobDirectory) -> str:
     log = read_worker_file(directory.supervisor_log_path, 0, _SUPERVISOR_LOG_SIZE_MAX)
     return log.decode(errors="replace").strip().rpartition("\n")[2]
-
-
-def _fail_overwritten_tasks(results: list[ShareResult]) -> list[ShareResult]:
-    failures = {
-        index: ShareResult(index, result.reason_code, result.reason)
-        for result in results
-        for index in result.overwritten_tasks
-    }
-    return [result if result.reason_code else failures.get(result.index, result) for result in results]
 
 
 def read_reports(directory: JobDirectory) -> dict[str, SupervisorReport]:

@@ -11,6 +11,7 @@ from costage.model.paths import get_job_output_directory
 from costage.model.shares import split_workers
 from costage.model.tasks import count_tasks, split_tasks
 from costage.store.namespace import Namespace
+from costage.worker.job_description import describe_job
 from costage.worker.job_directory import JobDirectory, Launch, Share
 
 # The submitter's token would take precedence over the job's, and its Slurm allocation or task is not the job's.
@@ -52,7 +53,7 @@ def build_launch(
     site_variables: dict[str, str],
     grace_period: float,
     holds_idle_slots: bool,
-    attempt: int = 0,
+    attempt: Attempt,
 ) -> Launch:
     worker_count = min(job.worker_count, count_tasks(job))
     supervisor_width = 1 if holds_idle_slots else worker_count
@@ -67,18 +68,15 @@ def build_launch(
         "COSTAGE_SUBMIT_DIRECTORY": job.spec.working_directory,
     }
     return Launch(
+        job=describe_job(job, attempt.attempt, attempt.retry_id or ""),
         command=job.spec.command,
         working_directory=job.spec.working_directory,
         environment=inherited | site_variables | variables,
         shares=shares,
-        output_globs=job.spec.output_globs,
         output_directory=get_job_output_directory(job.user, job.job_id),
         grace_period=grace_period,
         worker_count=worker_count,
-        task_count=count_tasks(job),
         supervisor_width=supervisor_width if job.spec.files_per_task else None,
-        attempt=attempt,
-        submitted_at=job.submitted_at,
     )
 
 

@@ -5,7 +5,6 @@ import functools
 import logging
 import sqlite3
 import time
-from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
@@ -42,7 +41,7 @@ from costage.model.jobs import TASKS_LOST_CODE, Job, JobState
 from costage.model.shares import split_workers
 from costage.model.tasks import count_tasks, decode_task_set
 from costage.protocol.monitoring_api import WorkerTotals
-from costage.protocol.service_api import AgentReply, JobReport
+from costage.protocol.service_api import JobReport
 from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
 from costage.protocol.user_api import Locations
 from costage.store.environments import fetch_environment
@@ -56,8 +55,6 @@ KILL_DELAY = 2.0
 MAINTENANCE_INTERVAL = 600.0
 SAVE_RETRY_DELAY = 1.0
 CPU_POLL_INTERVAL = 3.0
-LEASE_FRACTION, LEASE_RENEWAL_FRACTION = 0.95, 0.05
-"""Of `server_lost_timeout`, after which the broker ends the attempts of a silent site."""
 
 _logger = logging.getLogger(__name__)
 
@@ -118,37 +115,7 @@ class JobRunner:
         self._shortage: scratch.ScratchShortage | None = None
         self._scratch_interruptions: dict[int, Interruption] = {}
         self._save_error = ""
-        self._broker_replies: deque[tuple[float, int]] = deque(maxlen=256)
-        """The monotonic time of each answered report, and the broker's sequence."""
         self.has_work = asyncio.Event()
-
-    def handle_broker_reply(self, sent_at: float, reply: AgentReply) -> None:
-        self._broker_replies.appendleft((sent_at, reply.sequence))
-
-    def _compute_lease_expiry(self, attempt: Attempt) -> float:
-        state = self._follower.state
-        if not self.tracker.is_desired(attempt):
-            return 0.0
-        # An older state may lack the end of the attempt.
-        sent_at = next((sent_at for sent_at, sequence in self._broker_replies if sequence <= state.sequence), None)
-        status, expires_at = state.job_statuses[attempt.job_id], 0.0
-        if sent_at is not None:
-            expires_at = time.time() - (time.monotonic() - sent_at) + LEASE_FRACTION * self.config.server_lost_timeout
-        if attempt.max_width or status.started_at is None:
-            return expires_at
-        return max(expires_at, status.started_at + state.jobs[attempt.job_id].time_limit)
-
-    async def _renew_lease(self, attempt: Attempt, directory: JobDirectory) -> None:
-        written_expiry = 0.0
-        while True:
-            expires_at = self._compute_lease_expiry(attempt) if self._broker_replies else 0.0
-            if expires_at and expires_at > written_expiry + LEASE_RENEWAL_FRACTION * self.config.server_lost_timeout:
-                try:
-                    await asyncio.to_thread(directories.write_lease, directory, expires_at)
-                    written_expiry = expires_at
-                except OSError as error:
-                    _logger.warning("cannot renew the lease: %s", error, extra={"job_id": attempt.job_id})
-            await asyncio.sleep(REPORT_INTERVAL)
 
     def issue_job_token(
         self, job: Job, attempt: int, retry_id: str | None, scopes_expire_at: float | None = None
@@ -301,21 +268,18 @@ class JobRunner:
             supervisors = self._supervisors[job_id] = self._attach_supervisors(attempt, directory, is_new)
             stop_task = self._tasks.create_task(self._stop_on_request(supervisors, self._stop_delays[job_id]))
             report_task = self._tasks.create_task(self._poll_reports(job_id, supervisors))
-            lease_task = self._tasks.create_task(self._renew_lease(attempt, directory))
             interruption = await supervisors.wait_for_exit(functools.partial(self._handle_progress, job_id))
             stop_task.cancel()
-            lease_task.cancel()
             interruption = self._scratch_interruptions.get(job_id, interruption)
             report_task.cancel()
             await self._receive_reports(job_id, self._supervisors.pop(job_id))
         await asyncio.to_thread(directories.remove_secrets, directory)
         results, supervisor_error = await asyncio.to_thread(directories.read_outcome, directory)
-        overwriting_tasks = await asyncio.to_thread(directory.list_overwriting_tasks)
         fields = {"job_id": job_id, "reason": interruption.reason if interruption else supervisor_error}
         _logger.info("attempt %d has ended with %d results", attempt.attempt, len(results), extra=fields)
         del self._active[job_id], self._stop_delays[job_id]
         self._scratch_interruptions.pop(job_id, None)
-        self.tracker.handle_exit(job_id, results, interruption, supervisor_error, overwriting_tasks)
+        self.tracker.handle_exit(job_id, results, interruption, supervisor_error)
         self.has_work.set()
 
     async def _poll_reports(self, job_id: int, supervisors: Supervisors) -> None:
@@ -359,12 +323,7 @@ class JobRunner:
             "COSTAGE_RESERVATION": msgspec.json.encode(self.reservations.build_reservation(job)).decode(),
         }
         launch = build_launch(
-            job, shares, directory, variables, self.config.grace_period, self._backend.holds_idle_slots, attempt.attempt
-        )
-        launch = msgspec.structs.replace(
-            launch,
-            overwriting_tasks=self.tracker.get_overwriting_tasks(attempt),
-            retry_id=None if job.spec.on_revoke == "requeue" else attempt.retry_id,
+            job, shares, directory, variables, self.config.grace_period, self._backend.holds_idle_slots, attempt
         )
         if attempt.max_width and (grant := self.tracker.get_grant(job.job_id)):
             ready_indexes = decode_task_set(grant.ready_tasks)
@@ -373,11 +332,8 @@ class JobRunner:
         account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
         token = self.issue_job_token(job, attempt.attempt, attempt.retry_id)
         await asyncio.to_thread(directories.create_job_directory, directory, launch, locations, token, account)
-        earlier_directories = (self.get_directory(job, number) for number in reversed(range(attempt.attempt)))
-        await asyncio.to_thread(directories.inherit_write_records, directory, earlier_directories)
         await asyncio.to_thread(directories.write_retry_id, directory, attempt.retry_id or "")
         await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
-        await asyncio.to_thread(directories.write_lease, directory, self._compute_lease_expiry(attempt))
         if self.config.gateways:
             names = await asyncio.to_thread(self.get_directory(job, attempt.attempt - 1).read_gateway_names)
             await asyncio.to_thread(directories.add_gateway_names, directory, names)

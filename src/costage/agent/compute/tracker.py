@@ -1,6 +1,6 @@
 """The sans-I/O state machine of the jobs that this agent runs, or has heard a worker's notice about."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -21,6 +21,7 @@ from costage.model.jobs import (
     RevokePolicy,
     TaskGrant,
     find_stop_notice,
+    select_task_notices,
 )
 from costage.model.state import Change, ClusterState
 from costage.model.tasks import (
@@ -32,7 +33,8 @@ from costage.model.tasks import (
     subtract_task_set,
 )
 from costage.protocol.service_api import JobReport
-from costage.worker.job_directory import LEASE_EXPIRED_CODE, LOSS_CODES, ShareResult
+from costage.worker.errors import LOSS_CODES
+from costage.worker.job_directory import ShareResult
 
 MAX_NOTICE_COUNT = 32
 MAX_WARNING_COUNT = 8
@@ -169,9 +171,6 @@ class JobTracker:
         is_reused = status and status.attempt == attempt.attempt and attempt.retry_id not in (None, status.retry_id)
         return status if job and job.submitted_at == attempt.submitted_at and not is_reused else None
 
-    def get_overwriting_tasks(self, attempt: Attempt) -> bytes:
-        return status.overwriting_tasks if (status := self._get_status(attempt)) else b""
-
     def is_desired(self, attempt: Attempt) -> bool:
         status = self._get_status(attempt)
         return status is not None and status.state is JobState.RUNNING and status.attempt == attempt.attempt
@@ -211,7 +210,7 @@ class JobTracker:
         outcome = JobReport(job.job_id, plan.attempt, JobState.FAILED, "workers_lost", reason, (), share_indexes)
         if job.spec.files_per_task:
             outcome = replace(outcome, reason_code=TASKS_LOST_CODE, failed_worker_indexes=())
-        self._save_attempt(replace(attempt, outcome=replace(outcome, overwriting_tasks=None)))
+        self._save_attempt(replace(attempt, outcome=replace(outcome, has_seen_exit=False)))
 
     def get_grant(self, job_id: int) -> TaskGrant | None:
         """Return what the running attempt may start, or None while the state may be old."""
@@ -323,10 +322,9 @@ class JobTracker:
     def handle_exit(
         self,
         job_id: int,
-        results: Iterable[ShareResult],
+        results: Sequence[ShareResult],
         interruption: Interruption | None = None,
         error: str = "",
-        overwriting_tasks: Iterable[int] = (),
     ) -> None:
         """No worker is left. `error` is what the supervisor printed, and explains the shares without a result."""
         attempt = self._attempts[job_id]
@@ -340,8 +338,12 @@ class JobTracker:
         else:
             outcome = _decide_outcome(attempt, failures, interruption)
         usages = tuple(replace(usage, state="exited") for usage in progress.usages)
-        tasks = encode_task_set(set(overwriting_tasks).intersection(attempt.share_indexes))
-        self._save_attempt(replace(attempt, outcome=replace(outcome, usages=usages, overwriting_tasks=tasks)))
+        notices = select_task_notices(
+            Notice(NoticeKind.TASK, notice.reason_code[:64], notice.reason[:MAX_REASON_LENGTH])
+            for result in results
+            for notice in result.notices
+        )
+        self._save_attempt(replace(attempt, outcome=replace(outcome, usages=usages, task_notices=notices)))
         self._changed_ids[job_id] = None
 
 
@@ -357,10 +359,7 @@ def _list_failures(attempt: Attempt, results: Iterable[ShareResult], error: str)
             by_index[index] = ShareResult(index, "read_error", message)
     reason = f"its supervisor ended without a result: {error or 'it was killed, or its machine failed'}"
     shares = (by_index.get(index) or ShareResult(index, "workers_lost", reason) for index in attempt.share_indexes)
-    # The first failure gives the job its reason, and an overwrite may have caused the others.
-    return sorted(
-        (share for share in shares if share.reason_code), key=lambda share: share.reason_code != "output_overwritten"
-    )
+    return [share for share in shares if share.reason_code]
 
 
 def _decide_task_outcome(
@@ -394,9 +393,6 @@ def _decide_outcome(attempt: Attempt, failures: list[ShareResult], interruption:
         state, reason_code, reason = interruption.state, interruption.reason_code, interruption.reason
     elif failures:
         state, failure = JobState.FAILED, failures[0]
-        # The broker revokes such a job too, if the site stays silent.
-        if not attempt.max_width and (expired := [each for each in failures if each.reason_code == LEASE_EXPIRED_CODE]):
-            state, failure = JobState.REVOKED, expired[0]
         reason_code = failure.reason_code[:64]
         if reason_code == STARVATION_CODE:
             state, reason_code = JobState.REVOKED, TASKS_LOST_CODE

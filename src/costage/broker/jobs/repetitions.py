@@ -43,8 +43,11 @@ def check_repetition(context: BrokerContext, identity: Identity, spec: JobSpec, 
     for field in JobSpec.__struct_fields__:
         old, new = job.submitted_options.get(field, getattr(job.spec, field)), getattr(spec, field)
         is_same = summarize_dataset(job.spec.dataset) == summarize_dataset(new) if field == "dataset" else old == new
-        if field != "environment" and not is_same:
+        if field not in ("environment", "script_digests") and not is_same:
             raise ConflictError(f"{conflict} a different {field.replace('_', ' ')}")
+    for name, digest in sorted(job.spec.script_digests.items()):
+        if spec.script_digests.get(name, digest) != digest:
+            raise ConflictError(f"{conflict} a different version of {name}")
     if old_ids := {*job.file_ids, *(file.file_id for file in job.excluded_files)}:
         try:
             file_ids = set(resolve_files(context.namespace, identity, spec).columns.rows["file_id"].tolist())

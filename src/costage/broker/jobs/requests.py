@@ -40,7 +40,7 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
-from costage.model.paths import get_job_output_directory
+from costage.model.paths import get_job_output_directory, get_task_state_directory
 from costage.model.records import FileFailure
 from costage.model.segments import SegmentKind
 from costage.model.state import Change
@@ -253,7 +253,9 @@ class JobRequests:
         assessment = self._lifecycle.assessments.get(view.id)
         is_public = (assessment and assessment.reason) or view.reason_code == WaitCause.DEPENDENCY
         notices = tuple(replace(notice, reason="") for notice in view.notices)
-        return replace(view, command=(), dataset="", reason=view.reason if is_public else "", notices=notices)
+        return replace(
+            view, command=(), dataset="", task_directory="", reason=view.reason if is_public else "", notices=notices
+        )
 
     def _get_start_key(self, status: JobStatus) -> tuple[bool, float]:
         """A launched job comes first while its batch system has it pending, and otherwise last."""
@@ -402,9 +404,17 @@ class JobRequests:
             completed_task_count=count_finished_tasks(job, status),
             source_sizes=assessment.source_sizes or {},
             recall_size=assessment.recall_size,
-            notices=(*status.earlier_notices, *status.notices),
+            notices=(*status.earlier_notices, *status.notices, *status.task_notices),
+            task_directory=_get_task_directory(job),
             failed_worker_indexes=status.failed_worker_indexes,
         )
+
+
+def _get_task_directory(job: Job) -> str:
+    spec = job.spec
+    if spec.kind is not JobKind.COMPUTE or spec.all_output_globs or spec.uses_shared_directory or not job.job_id:
+        return ""
+    return get_task_state_directory(spec.working_directory, job.user, job.job_id, job.submitted_at)
 
 
 def _limit_commands(views: list[JobView]) -> list[JobView]:

@@ -16,7 +16,6 @@ from costage.model.paths import get_job_output_directory
 from costage.model.patterns import may_select_path
 from costage.model.tasks import (
     count_tasks,
-    decode_task_set,
     encode_task_set,
     get_unfinished_tasks,
     list_original_indexes,
@@ -47,8 +46,8 @@ def require_unread_outputs(context: BrokerContext, job: Job, status: JobStatus) 
 
 
 def require_stopped_workers(context: BrokerContext, now: float, job: Job, status: JobStatus) -> None:
-    """Shares at a silent site run until their time limit, in the directory in which a retry would run too."""
-    if job.spec.files_per_task or job.spec.output_globs or status.attempt not in status.unreported_attempts:
+    """Tasks at a silent site run until their time limit, in the directory in which a retry would run too."""
+    if not job.spec.uses_shared_directory or status.attempt not in status.unreported_attempts:
         return
     remaining_time = (status.started_at or 0.0) + job.time_limit - now
     if remaining_time > 0 and any(
@@ -131,10 +130,10 @@ def exclude_files(
             )
     changed_tasks = {task_index for task_index, task in enumerate(tasks) if not indexes.isdisjoint(task)}
     skips_task = any(indexes.issuperset(tasks[task_index]) for task_index in changed_tasks)
-    if changed_tasks & decode_task_set(status.overwriting_tasks) or (skips_task and status.unreported_attempts):
-        # An excluded task may have destroyed the local files of finished ones, and no run of it would notice.
+    if skips_task and status.unreported_attempts and not job.spec.all_output_globs:
+        # The excluded task may still run and change the submit directory. Only a later attempt's tasks fence it.
         finished_tasks, status = set(), replace(status, worker_indexes=None, failed_worker_indexes=())
-        status = replace(status, overwriting_tasks=b"", unreported_attempts=())
+        status = replace(status, unreported_attempts=())
     original_indexes = [*list_original_indexes(job), *[None] * job.secondary_count]
     excluded = [ExcludedFile(original_indexes[index], job.file_ids[index], sizes[index]) for index in sorted(indexes)]
     reduced_tasks = encode_task_set(range(len(tasks)) if has_unknown_shares else changed_tasks)

@@ -11,17 +11,17 @@ import psutil
 import pytest
 
 from costage.testbed import wait_until
-from costage.worker.reaper import DRAIN_TIMEOUT
+from costage.worker.process.reaper import DRAIN_TIMEOUT
 
 TIMEOUT = 60
 WRITER_PROGRAM = """
 import os, sys
-from costage.worker import processes, reaper
+from costage.worker.process import reaper, workers
 exec(sys.argv[1])
 # Each process blocks on its named pipe. Unlike a shell, `cat` reaps no child.
 script = "(read line < writer.fifo; echo row) & echo $PPID $$ $! > ids; exec cat command.fifo"
-request = reaper.CommandRequest(["sh", "-c", script], ".", dict(os.environ), "stdout", "stderr", False)
-processes.WorkerProcess().run_command(request)
+request = reaper.CommandRequest(["sh", "-c", script], ".", dict(os.environ), "stdout", "stderr")
+workers.WorkerProcess().run_command(request)
 """
 MARK_DRAIN = """
 def wait_for_children(self, timeout, wait=reaper._RunningCommand.wait_for_children):
@@ -39,10 +39,9 @@ def list_descendants(root_id, list_ids=reaper.list_descendants):
         while psutil.Process(writer_id).status() != psutil.STATUS_ZOMBIE:
             time.sleep(0.01)
     return list_ids(root_id)
-def read_cpu_time(process_id):
+def waits_for_mount(process_id):
     open("scanned", "w").close()
-    return 0
-reaper.list_descendants, reaper._read_cpu_time = list_descendants, read_cpu_time
+reaper.list_descendants, reaper.waits_for_mount = list_descendants, waits_for_mount
 """
 
 

@@ -1,6 +1,7 @@
 """A worker saves its outputs in parallel."""
 
 import contextlib
+import itertools
 import os
 import subprocess
 import sys
@@ -12,10 +13,12 @@ import pytest
 
 from costage.client.write import output
 from costage.model.errors import QuotaExceededError
+from costage.worker.directory.outputs import find_outputs
+from costage.worker.directory.publication import publish_outputs
+from costage.worker.directory.run_versions import RunVersions
 from costage.worker.errors import ShareError
-from costage.worker.outputs import find_outputs
-from costage.worker.overwrites import detect_overwrites
-from costage.worker.publication import publish_outputs
+from costage.worker.inotify import IN_ACCESS, IN_MODIFY, Inotify
+from tests.unit.worker.local_job import LocalJob
 
 NAMES = [f"{index:02d}.root" for index in range(24)]
 
@@ -71,12 +74,11 @@ def test_one_failed_save_fails_the_share(save_with_upload, session, error_type):
 
 
 def test_a_later_run_may_append_to_an_output_but_not_replace_it(tmp_path):
-    runs = detect_overwrites([["analysis", name] for name in "abcd"], tmp_path, ["*.txt"])
-    for content in ("first", "first, second", "third, with more bytes"):
-        next(runs)
-        (tmp_path / "sums.txt").write_text(content)
+    job, scripts = LocalJob(tmp_path), ["printf first > sums.txt", "printf ', second' >> sums.txt"]
+    job.run_scripts(scripts, output_globs=("*.txt",))
+    assert job.outputs == {0: {"sums.txt": "first, second"}}
     with pytest.raises(ShareError, match=r"overwrote sums\.txt"):
-        next(runs)
+        job.run_scripts([*scripts, "printf 'third, with more bytes' > sums.txt"], output_globs=("*.txt",))
 
 
 @pytest.mark.parametrize("has_inotify", [True, False])
@@ -87,19 +89,16 @@ def test_a_later_run_may_append_to_an_output_but_not_replace_it(tmp_path):
         ("out/*.txt", ["true", "mkdir real; ln -s real out", "echo 1 > real/a.txt", "echo 22 > real/a.txt"], True),
         ("*.txt", ["true", "echo 1 > data; ln -s data a.txt", "echo 22 > data"], True),
         ("**/*.txt", ["true", "echo 1 > a.txt", "echo 22 > new; mv new a.txt"], True),
-        ("**/*.txt", ["echo 1 > scratch; echo 1 > .a.txt", "echo 22 > scratch; echo 22 > .a.txt"], False),
+        ("**/*.txt", ["echo 1 | tee scratch b.txt > .a.txt", "echo 22 > scratch; echo 22 > .a.txt"], False),
     ],
 )
 def test_overwrites_are_found_through_links_and_renames(
     tmp_path, monkeypatch, has_inotify, pattern, scripts, is_overwritten
 ):
     if not has_inotify:
-        monkeypatch.setattr("costage.worker.overwrites.Inotify", Mock(side_effect=OSError))
-    runs = detect_overwrites([["sh", "-ec", script] for script in scripts], tmp_path, [pattern])
-    for _ in scripts:
-        subprocess.run(next(runs), cwd=tmp_path, check=True)
-    with pytest.raises(ShareError if is_overwritten else StopIteration):
-        next(runs)
+        monkeypatch.setattr("costage.worker.directory.run_versions.Inotify", Mock(side_effect=OSError))
+    with pytest.raises(ShareError, match="overwrote") if is_overwritten else contextlib.nullcontext():
+        LocalJob(tmp_path).run_scripts(scripts, output_globs=(pattern,))
 
 
 def test_a_run_does_not_examine_the_unchanged_outputs_of_earlier_runs(tmp_path, monkeypatch):
@@ -107,9 +106,11 @@ def test_a_run_does_not_examine_the_unchanged_outputs_of_earlier_runs(tmp_path, 
     monkeypatch.setattr(
         Path, "stat", lambda path, **options: examined_names.append(path.name) or stat_path(path, **options)
     )
-    for (name,) in detect_overwrites([[name] for name in NAMES], tmp_path, ["*.root"]):
-        (tmp_path / name).write_text(name)
-        examined_names.clear()
+    with contextlib.closing(RunVersions(tmp_path, lambda _: False)) as versions:
+        for index, name in enumerate(NAMES):
+            (tmp_path / name).write_text(name)
+            examined_names.clear()
+            versions.record_run(index, is_last=False)
     assert set(examined_names) == {NAMES[-1]}
 
 
@@ -127,8 +128,7 @@ def test_a_run_does_not_examine_the_unchanged_outputs_of_earlier_runs(tmp_path, 
 )
 def test_each_run_keeps_its_result(tmp_path, scripts, message):
     with pytest.raises(ShareError, match=message) if message else contextlib.nullcontext():
-        for command in detect_overwrites([["sh", "-ec", script] for script in scripts], tmp_path, ["*.out"]):
-            subprocess.run(command, cwd=tmp_path, check=True)
+        LocalJob(tmp_path).run_scripts(scripts, output_globs=("*.out",))
 
 
 @pytest.mark.parametrize("pattern", ["*/result", "*/r*", "**/result"])
@@ -136,8 +136,30 @@ def test_each_run_keeps_its_result(tmp_path, scripts, message):
 def test_inaccessible_directory_hides_no_match(tmp_path, pattern, mode):
     subprocess.run(["sh", "-ec", "mkdir a b; touch a/result b/result"], cwd=tmp_path, check=True)
     (tmp_path / "b").chmod(mode)
-    program = f"from costage.worker.outputs import *; find_outputs(Path.cwd(), [{pattern!r}])"
+    program = f"from costage.worker.directory.outputs import *; find_outputs(Path.cwd(), [{pattern!r}])"
     prefix = [] if os.geteuid() else ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
     result = subprocess.run([*prefix, sys.executable, "-c", program], cwd=tmp_path, capture_output=True, text=True)
     (tmp_path / "b").chmod(0o700)
     assert "cannot search the directory 'b'" in result.stderr
+
+
+def test_optional_output_may_match_nothing_and_other_files_are_named(tmp_path):
+    job, script = LocalJob(tmp_path), "echo 1 | tee h > log; test {index} = 0 || echo 2 > skim"
+    assert job.run_tasks(script, output_globs=("h",), optional_output_globs=("skim",)) == {}
+    assert job.outputs == {0: {"h": "1\n"}, 1: {"h": "1\n", "skim": "2\n"}}
+    assert job.notices == {"files_dropped": "these files match no --output, and were not saved: 'log'"}
+    with pytest.raises(ShareError, match="no file matches --output 'skim'"):
+        job.run_tasks(script, output_globs=("h", "skim"))
+
+
+def test_reading_events_ends_although_the_queue_refills(tmp_path):
+    with contextlib.closing(Inotify(IN_ACCESS | IN_MODIFY)) as inotify, open(tmp_path / "scratch", "w+b") as file:
+
+        def add_events():
+            os.pwrite(file.fileno(), b"x", 0)
+            os.pread(file.fileno(), 1, 0)
+
+        inotify.add_watch(tmp_path / "scratch")
+        for _ in range(2000):
+            add_events()
+        assert len([add_events() for _ in itertools.islice(inotify.iterate_events(), 5000)]) == 4000

@@ -16,27 +16,19 @@ from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.model.state import ClusterState
 from costage.store.catalog import Catalog
 from costage.store.namespace import Namespace
+from costage.worker.directory.outputs import find_outputs
+from costage.worker.directory.private_directory import PrivateDirectory
 from costage.worker.errors import ShareError
-from costage.worker.outputs import find_outputs
-from costage.worker.overwrites import detect_overwrites
-from costage.worker.private_directory import PrivateDirectory
+from tests.unit.worker.local_job import LocalJob
 
 
 @pytest.fixture
 def run_task(tmp_path, monkeypatch):
     def run_task(setup_script, pattern, *scripts):
-        (source := tmp_path / "source").mkdir()
-        subprocess.run(["sh", "-ec", setup_script], cwd=source, check=True)
-        builder = snapshots.SnapshotBuilder(str(source), scripts, [pattern])
-        directory = PrivateDirectory(tmp_path / "work", builder.build_snapshot(), str(source))
-        commands = [["sh", "-ec", script] for script in scripts]
-        with directory.record_reads([pattern]):
-            for command in detect_overwrites(commands, directory.path, [pattern], directory.is_unchanged):
-                subprocess.run(command, cwd=directory.path, check=True)
-        directory.check_linked_directories([pattern])
-        directory.check_outputs(names := find_outputs(directory.path, [pattern], directory.is_unchanged))
-        names = directory.remove_aliases(names)
-        return {name: (directory.path / name).read_text() for name in names}, sorted(builder.oversized_names)
+        job = LocalJob(tmp_path, setup_script)
+        oversized_names = job.take_snapshot(scripts, [pattern])
+        job.run_scripts(scripts, output_globs=(pattern,))
+        return job.outputs[0], oversized_names
 
     for name, value in [("MAX_TOTAL_SIZE", 100), ("MAX_DATA_FILE_SIZE", 10), ("MAX_ENTRY_COUNT", 8)]:
         monkeypatch.setattr(snapshots, name, value)
@@ -108,7 +100,7 @@ def test_snapshot_is_removed_once_no_job_can_run_with_it(tmp_path):
         "rm -r a d link",
         "mv a c; mv d/b a; mv c d/b",
         "chmod +x a; chmod 700 d; touch d/b",
-        "rm -r d a; ln -s ../source/d d; mkdir a; ln -sf kept link",
+        "rm -r d a; ln -s $SOURCE/d d; mkdir a; ln -sf kept link",
         "mv d e; ln a d",
     ],
 )
@@ -123,7 +115,7 @@ def test_next_task_gets_the_snapshot_again_without_a_copy_of_unchanged_files(tmp
     snapshot = snapshots.SnapshotBuilder(str(source), [], ["out"]).build_snapshot()
     directory = PrivateDirectory(tmp_path / "work", snapshot, str(source))
     expected_tree, kept_status = describe_tree(source), (directory.path / "kept").stat()
-    subprocess.run(["sh", "-ec", script], cwd=directory.path, check=True)
+    subprocess.run(["sh", "-ec", f"SOURCE={source}; {script}"], cwd=directory.path, check=True)
     directory.restore_snapshot()
     assert describe_tree(directory.path) == describe_tree(source) == expected_tree
     assert (directory.path / "kept").stat().st_ctime_ns == kept_status.st_ctime_ns
@@ -149,22 +141,23 @@ def test_output_directory_keeps_its_subdirectories_without_their_files(run_task)
         ["{root}/alias/analysis", "1"],
         ["../source/analysis", "1"],
         ["analysis", "1"],
+        ["sh", "-c", 'cut -c 6-14 "$0" | tail -1 | sed "s/$/ 1/"', "{root}/source/analysis"],
         ["sh", "-c", 'echo submitted $(cat "${0#*=}")', "--cuts=../cuts"],
     ],
 )
-def test_every_path_to_a_script_runs_its_submitted_version(tmp_path, command):
+def test_every_path_to_a_script_runs_its_submitted_version(tmp_path, capfd, command):
     (source := tmp_path / "source").mkdir()
     (tmp_path / "alias").symlink_to(source)
     (tmp_path / "cuts").write_text("1")
     (script := source / "analysis").write_text("#!/bin/sh\necho submitted $1")
     script.chmod(0o755)
     command = [argument.replace("{root}", str(tmp_path)) for argument in command]
-    snapshot = snapshots.SnapshotBuilder(str(source), command, ["out"]).build_snapshot()
+    job = LocalJob(tmp_path)
+    job.take_snapshot(command, ["out"])
     script.write_text("#!/bin/sh\necho edited $1")
-    directory = PrivateDirectory(tmp_path / "alias/work", snapshot, str(source))
-    environment = directory.translate_search_paths({"PATH": f"{tmp_path}/alias:/usr/bin:/bin"})
-    output = subprocess.check_output(directory.translate_command(command), cwd=directory.path, env=environment)
-    assert output == b"submitted 1\n"
+    job.environment["PATH"] = f"{tmp_path}/alias:/usr/bin:/bin"
+    job.run_tasks(command, [0], optional_output_globs=("out",))
+    assert capfd.readouterr().out == "submitted 1\n"
 
 
 @pytest.mark.parametrize(
@@ -204,18 +197,22 @@ def test_file_below_a_matching_linked_directory_fails_the_task(run_task, pattern
 
 
 @pytest.mark.parametrize(
-    ("argument", "expected_name"), [("../new", "new"), ("d/../../new", "new"), ("d/../old", "jobs/work/old")]
+    ("argument", "original_name"),
+    [
+        ("../new", "new"),
+        ("d/../../new", "new"),
+        ("{source}/new", "source/new"),
+        ("{source}/log", "source/log"),
+        ("d/../out", None),
+        ("{source}/out", None),
+    ],
 )
-def test_argument_names_the_original_only_if_it_leaves_the_directory(tmp_path, argument, expected_name):
-    (tmp_path / "source/d").mkdir(parents=True)
-    (tmp_path / "source/old").touch()
-    (tmp_path / "jobs").mkdir()
-    snapshot = snapshots.SnapshotBuilder(str(tmp_path / "source"), [], ["out"]).build_snapshot()
-    directory = PrivateDirectory(tmp_path / "jobs/work", snapshot, str(tmp_path / "source"))
-    subprocess.run(directory.translate_command(["tee", argument]), cwd=directory.path, input=b"text", check=True)
-    assert (tmp_path / expected_name).read_text() == "text"
-    command = ["sh", "-c", ". $COSTAGE_SUBMIT_DIRECTORY/../../setup.sh; true"]
-    assert list(directory.translate_command(command)) == command
+def test_argument_names_the_original_unless_it_is_an_output_or_has_copied_data(tmp_path, argument, original_name):
+    job = LocalJob(tmp_path, "mkdir d; touch log")
+    command = ["sh", "-c", "printf text > $0", argument.format(source=job.source)]
+    job.run_tasks(command, [0], optional_output_globs=("out",))
+    assert job.outputs[0] == ({} if original_name else {"out": "text"})
+    assert not original_name or (tmp_path / original_name).read_text() == "text"
 
 
 @pytest.mark.parametrize("script", ["seq 2 > sum.txt", "seq 2 > new; mv new sum.txt", "rm sum.txt; seq 2 >> sum.txt"])
@@ -230,8 +227,13 @@ def test_change_of_only_metadata_makes_no_output(run_task, script):
 
 @pytest.mark.parametrize(
     "script",
-    [f"""{sys.executable} -c 'import numpy; numpy.memmap("trial.txt")[0] += 1'""", "sed -i s/absent// trial.txt"],
-    ids=["mapping", "equal bytes"],
+    [
+        f"""{sys.executable} -c 'import numpy; numpy.memmap("trial.txt")[0] += 1'""",
+        "sed -i s/absent// trial.txt",
+        "touch -m trial.txt",
+        "seq 1 1<> trial.txt",
+    ],
+    ids=["mapping", "equal bytes", "modification time", "equal bytes in place"],
 )
 def test_inconspicuous_update_of_a_copied_match_fails_the_task(run_task, script):
     with pytest.raises(ShareError, match="every task would repeat"):
@@ -247,10 +249,9 @@ def test_renamed_trial_result_is_no_output(run_task, setup_script, program):
     }
 
 
-@pytest.mark.parametrize("script", ["echo 2 >> out/sum", "touch out/sum"])
-def test_change_of_a_renamed_trial_result_fails_the_task(run_task, script):
-    with pytest.raises(ShareError, match="every task would repeat"):
-        run_task("seq 1 > sum; touch -d yesterday sum", "out/*", f"mkdir out; mv sum out; {script}")
+def test_copied_file_may_be_moved_into_an_output_and_extended(run_task):
+    script = "mv parameters report; echo sum=1 >> report"
+    assert run_task("echo cut=1 > parameters", "report", script)[0] == {"report": "cut=1\nsum=1\n"}
 
 
 def test_rewritten_trial_result_may_be_renamed(run_task):

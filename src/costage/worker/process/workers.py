@@ -6,25 +6,22 @@ import os
 import signal
 import socket
 import traceback
-from pathlib import Path
 from typing import BinaryIO, cast
 
 import msgspec
 
 from costage.worker.errors import ShareError
+from costage.worker.process.reaper import KILL_REQUEST_SIGNAL, CommandReply, CommandRequest, Reaper
 from costage.worker.process_tree import signal_processes
-from costage.worker.reaper import KILL_REQUEST_SIGNAL, CommandReply, CommandRequest, Reaper, TracerFactory
 
 
 class WorkerProcess:
     """Runs commands in turn. `reaper_id` is an ancestor of every process of this worker, and of no other's."""
 
-    def __init__(self, create_tracer: TracerFactory | None = None, lease_path: Path | None = None) -> None:
+    def __init__(self) -> None:
         """Fork the reaper, so this process must have one thread."""
         own_socket, reaper_socket = socket.socketpair()
         self.peak_memory_size = 0
-        self.opened_originals: dict[bytes, bool] = {}
-        """Those of the latest command."""
         self.reaper_id = os.fork()
         if not self.reaper_id:
             try:
@@ -32,7 +29,7 @@ class WorkerProcess:
                 # A reaper exits at the end of its channel, so it must not hold the supervisor's end of any.
                 os.closerange(3, reaper_socket.fileno())
                 os.closerange(reaper_socket.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
-                Reaper(create_tracer, lease_path).serve_requests(cast(BinaryIO, reaper_socket.makefile("rwb")))
+                Reaper().serve_requests(cast(BinaryIO, reaper_socket.makefile("rwb")))
             except ConnectionError:
                 pass
             except BaseException:
@@ -43,8 +40,8 @@ class WorkerProcess:
         with own_socket:
             self._channel = own_socket.makefile("rwb")
 
-    def run_command(self, request: CommandRequest) -> int:
-        """Return the exit status, or minus the signal number, once no process of the command is left."""
+    def run_command(self, request: CommandRequest) -> CommandReply:
+        """Return once no process of the command is left."""
         line = b""
         with contextlib.suppress(ConnectionError):
             self._channel.write(msgspec.json.encode(request) + b"\n")
@@ -53,18 +50,16 @@ class WorkerProcess:
         if not line.endswith(b"\n"):
             raise ShareError("workers_lost", "the parent process of the command was killed")
         reply = msgspec.json.decode(line, type=CommandReply)
-        self.peak_memory_size, self.opened_originals = reply.peak_memory_size, reply.opened_originals
+        self.peak_memory_size = reply.peak_memory_size
         if reply.reason_code:
             raise ShareError(reply.reason_code, reply.reason)
-        return reply.exit_status
+        return reply
 
 
 class ProcessSet:
-    def __init__(
-        self, worker_count: int, create_tracer: TracerFactory | None = None, lease_path: Path | None = None
-    ) -> None:
+    def __init__(self, worker_count: int) -> None:
         self.is_stopping = False
-        self.workers = [WorkerProcess(create_tracer, lease_path) for _ in range(worker_count)]
+        self.workers = [WorkerProcess() for _ in range(worker_count)]
 
     def raise_if_stopping(self) -> None:
         if self.is_stopping:

@@ -7,32 +7,18 @@ import selectors
 import signal
 import subprocess
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
 
 from costage.model.linux import become_subreaper, set_parent_death_signal
-from costage.model.processes import (
-    get_program_name,
-    is_write_descriptor,
-    list_descendants,
-    list_process_directory,
-    read_named_fields,
-    read_process_file,
-    read_process_link,
-    read_stat_fields,
-)
+from costage.model.processes import get_program_name, list_descendants, read_named_fields, read_stat_fields
+from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
-from costage.worker.job_directory import LEASE_EXPIRED_CODE
-from costage.worker.lease import AttemptLease
 from costage.worker.log import ErrorLog, OutputLog
-from costage.worker.mount import MOUNT_PREFIX
-from costage.worker.process_tree import kill_descendants, signal_processes
-from costage.worker.write_tracer import WriteTracer
-
-TracerFactory = Callable[[dict[bytes, bytes] | None, AttemptLease], WriteTracer]
+from costage.worker.process.leftovers import list_written_files, uses_storage, waits_for_mount
+from costage.worker.process_tree import kill_descendants, signal_processes, stop_processes
 
 DRAIN_TIMEOUT = 1.0
 """How long a descendant, such as `tee`, may keep writing after its command has failed."""
@@ -41,17 +27,8 @@ DESCENDANT_TIMEOUT = 30.0
 KILL_REQUEST_SIGNAL = signal.SIGUSR1
 _POLL_INTERVAL = 0.2
 _TERMINATION_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
-_DAEMON_NAMES = (
-    "ssh-agent",
-    "gpg-agent",
-    "dirmngr",
-    "keyboxd",
-    "scdaemon",
-    "dbus-daemon",
-    "dbus-launch",
-    "Xvfb",
-    "tail",
-)
+_READ_CHECK_PERIOD = 10.0
+"""The end of `DESCENDANT_TIMEOUT`, in which any use of storage counts: a loop need not have a file open at the kill."""
 
 
 class CommandRequest(msgspec.Struct, frozen=True):
@@ -60,11 +37,8 @@ class CommandRequest(msgspec.Struct, frozen=True):
     environment: dict[str, str]
     stdout_path: str
     stderr_path: str
-    is_directory_private: bool
-    task_index: int = 0
-    original_digests: dict[bytes, bytes] | None = None
-    """Like `needs_tracer`, the same in all requests of a job."""
-    needs_tracer: bool = True
+    temporary_directory: str = ""
+    """The reaper removes it if the supervisor is killed."""
 
 
 class CommandReply(msgspec.Struct, frozen=True):
@@ -74,12 +48,14 @@ class CommandReply(msgspec.Struct, frozen=True):
     reason: str = ""
     peak_memory_size: int = 0
     """Of the largest process that has exited so far."""
-    opened_originals: dict[bytes, bool] = {}
+    killed_names: list[str] = []
+    """The programs that outlasted a successful command by `DESCENDANT_TIMEOUT`."""
+    incomplete_paths: list[bytes] = []
+    """The files that they had open for writing."""
 
 
 class Reaper:
-    def __init__(self, create_tracer: TracerFactory | None = None, lease_path: Path | None = None) -> None:
-        self._lease = AttemptLease(lease_path)
+    def __init__(self) -> None:
         self._is_stopping = False
         self._signal_descriptor, wakeup_descriptor = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_descriptor, warn_on_full_buffer=False)
@@ -88,20 +64,21 @@ class Reaper:
         signal.signal(KILL_REQUEST_SIGNAL, self._kill_descendants)
         set_parent_death_signal(KILL_REQUEST_SIGNAL)
         become_subreaper()
-        self._create_tracer = create_tracer
-        self._tracer: WriteTracer | None = None
+        self._temporary_directory = ""
 
     def serve_requests(self, channel: BinaryIO) -> None:
+        try:
+            self._answer_requests(channel)
+        finally:
+            if self._temporary_directory:
+                remove_tree(Path(self._temporary_directory))
+
+    def _answer_requests(self, channel: BinaryIO) -> None:
         for line in channel:
             request = msgspec.json.decode(line, type=CommandRequest)
-            if self._create_tracer and request.needs_tracer and not self._tracer:
-                self._tracer = self._create_tracer(request.original_digests, self._lease)
+            self._temporary_directory = request.temporary_directory
             try:
-                with self._tracer.trace_command(request.task_index) if self._tracer else contextlib.nullcontext():
-                    reply = CommandReply(self._run_command(request))
-                if self._tracer and not reply.exit_status:
-                    self._tracer.check_earlier_runs()
-                    reply = CommandReply(opened_originals=self._tracer.originals.take_opened_files())
+                reply = self._run_command(request)
             except ShareError as error:
                 reply = CommandReply(reason_code=error.reason_code, reason=str(error))
             except OSError as error:
@@ -131,18 +108,7 @@ class Reaper:
         if self._is_stopping:
             raise ShareError("terminated", "stopped by SIGTERM")
 
-    def _check_lease(self, request: CommandRequest) -> None:
-        """The tracer delays an open, but not a write through a descriptor."""
-        if self._lease.is_expired() and (
-            self._tracer.holds_shared_file() if self._tracer else not request.is_directory_private
-        ):
-            raise ShareError(
-                LEASE_EXPIRED_CODE,
-                "the command was killed to protect the next attempt's local files, because its agent had reached no "
-                "broker for nearly server_lost_timeout",
-            )
-
-    def _run_command(self, request: CommandRequest) -> int:
+    def _run_command(self, request: CommandRequest) -> CommandReply:
         self._raise_if_stopping()
         started_at = time.monotonic()
         try:
@@ -165,18 +131,12 @@ class Reaper:
                 self._raise_if_stopping()
                 while process.returncode is None:
                     command.handle_events(_POLL_INTERVAL)
-                    if process.returncode is None:
-                        self._check_lease(request)
-                signal_number = command.wait_for_descendants(request, self._check_lease)
+                reply = command.wait_for_descendants(request)
             finally:
                 kill_descendants()
                 command.wait_for_children(DRAIN_TIMEOUT)
         self._raise_if_stopping()
-        if signal_number:
-            raise ShareError(
-                "background_process", f"signal {signal_number} killed a background process after the command had exited"
-            )
-        return process.returncode
+        return reply
 
 
 class _RunningCommand:
@@ -190,7 +150,6 @@ class _RunningCommand:
     ) -> None:
         assert process.stdout and process.stderr
         self._process = process
-        self._stdout_name = os.readlink(f"/proc/self/fd/{process.stdout.fileno()}")
         self._has_children = True
         self._running_at = started_at
         """The latest time at which the command is known to have been running."""
@@ -252,37 +211,45 @@ class _RunningCommand:
         requests = {item for item in sent_signals | self._orphan_signals if item[1] in _TERMINATION_SIGNALS}
         return requests | sent_signals if is_timely else requests
 
-    def wait_for_descendants(self, request: CommandRequest, check_lease: Callable[[CommandRequest], None]) -> int:
-        """Wait until every descendant of a successful command has ended, or is a known daemon or `sleep`, or raise.
-
-        Return the number of a signal that has killed one although the command has not sent it, or else 0.
-        """
+    def wait_for_descendants(self, request: CommandRequest) -> CommandReply:
+        """Give the descendants of a successful command `DESCENDANT_TIMEOUT` to end. The caller kills the others."""
         expected_signals = self._drain_descendants()
         if self._process.returncode:
-            return 0
-        private_directory = os.path.realpath(request.directory) if request.is_directory_private else None
-        remaining_time = DESCENDANT_TIMEOUT
-        cpu_times: dict[int, int] = {}
-        while self._has_children and self._orphan_signals <= expected_signals:
-            process_ids = [item for item in list_descendants(os.getpid()) if get_program_name(item) != "sleep"]
-            writer_ids = [item for item in process_ids if _may_write(item, self._stdout_name, private_directory)]
-            previous_times, cpu_times = cpu_times, {item: _read_cpu_time(item) for item in process_ids}
-            writer_ids += [item for item in process_ids if cpu_times[item] != previous_times.get(item)]
-            if not writer_ids and (remaining_time <= 0 or all(map(_is_daemon, process_ids))):
-                # A child that exits during the scan looks idle, and the scan misses its children.
-                if self._reap_children():
-                    continue
-                break
-            if remaining_time <= 0:
-                raise ShareError(
-                    "background_process",
-                    f"{get_program_name(writer_ids[0])!r} could still write output {DESCENDANT_TIMEOUT:g} s after the "
-                    "command had exited, and was killed: wait for background processes, or end them",
-                )
-            check_lease(request)
+            return CommandReply(self._process.returncode)
+        remaining_time, reader_names = DESCENDANT_TIMEOUT, set()
+        while self._has_children and self._orphan_signals <= expected_signals and remaining_time > 0:
+            process_ids, polled_at = list_descendants(os.getpid()), time.monotonic()
+            if remaining_time < _READ_CHECK_PERIOD:
+                reader_names |= _find_reader_names(process_ids, request)
             self.wait_for_children(_POLL_INTERVAL)
-            remaining_time -= _POLL_INTERVAL * (not any(map(_waits_for_mount, process_ids)))
-        return max((number for _, number in self._orphan_signals - expected_signals), default=0)
+            if not any(map(waits_for_mount, process_ids)):
+                remaining_time -= min(time.monotonic() - polled_at, 2 * _POLL_INTERVAL)
+        process_ids = sorted(stop_processes(lambda: list_descendants(os.getpid())))
+        self._reap_children()
+        if signal_numbers := {number for _, number in self._orphan_signals - expected_signals}:
+            reason = f"signal {max(signal_numbers)} killed a background process after the command had exited"
+            return CommandReply(reason_code="background_process", reason=reason)
+        if not (process_ids := list(filter(_is_alive, process_ids))):
+            return CommandReply()
+        if reader_names := reader_names | _find_reader_names(process_ids, request):
+            reason = (
+                f"{min(reader_names)!r} still used the job's storage {DESCENDANT_TIMEOUT:g} s after the command had "
+                "exited, and was killed: wait for background processes, or end them"
+            )
+            return CommandReply(reason_code="background_process", reason=reason)
+        return CommandReply(
+            killed_names=list(map(get_program_name, process_ids)),
+            incomplete_paths=[os.fsencode(path) for item in process_ids for path in list_written_files(item)],
+        )
+
+
+def _is_alive(process_id: int) -> bool:
+    fields = read_stat_fields(process_id)
+    return bool(fields) and (fields[3] not in b"ZX" or int(fields[20]) > 1)  # The state, and the number of threads.
+
+
+def _find_reader_names(process_ids: list[int], request: CommandRequest) -> set[str]:
+    return {get_program_name(item) for item in process_ids if uses_storage(item, request.environment)}
 
 
 def _find_pending_signals() -> set[tuple[int, int]]:
@@ -296,34 +263,3 @@ def _find_pending_signals() -> set[tuple[int, int]]:
         # A scan misses the children of a process that exits during it.
         if len(signals) == previous_count:
             return signals
-
-
-def _is_daemon(process_id: int) -> bool:
-    return read_process_link(process_id, "cwd") in ("/", "")  # `ssh-agent` forbids its inspection.
-
-
-def _read_cpu_time(process_id: int) -> int:
-    """In clock ticks, with that of the children that it has reaped."""
-    fields = read_stat_fields(process_id)
-    return sum(int(fields.get(number, 0)) for number in range(14, 18))
-
-
-def _waits_for_mount(process_id: int) -> bool:
-    return read_process_file(process_id, "wchan") == b"request_wait_answer"
-
-
-def _may_write(process_id: int, stdout_name: str, private_directory: str | None) -> bool:
-    """Any process may hold a result or compute one later. Only a known daemon without a file of the job is idle."""
-    fields = read_stat_fields(process_id)
-    if not fields or (fields[3] in b"ZX" and int(fields[20]) <= 1):  # The state, and the number of threads.
-        return False
-    if get_program_name(process_id) not in _DAEMON_NAMES or not _is_daemon(process_id):
-        return True
-    for number in list_process_directory(process_id, "fd"):
-        target = read_process_link(process_id, f"fd/{number}")
-        is_output = "/outputs/" in target or (private_directory and Path(target).is_relative_to(private_directory))
-        if f"/{MOUNT_PREFIX}" in target or (
-            (target == stdout_name or is_output) and is_write_descriptor(process_id, number)
-        ):
-            return True
-    return _waits_for_mount(process_id)
