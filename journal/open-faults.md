@@ -8,7 +8,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
-| K9, K3, T8-8 | Tasks or `{file}` runs overwrite a local result that [looks like no result](bug-k9-local-writes.md): it is in a cache or a temporary directory, is hidden or outside the submit directory and written under a lock, was read before the next run or, if it is hidden or outside and named as a scratch file, the next task, or is written by a daemon such as `sshd`. The job completes. | `test_tasks_do_not_overwrite_a_result_in_a_cache_directory` |
 | D10 | All control state and both replicas of an output are lost, and a surviving disk has the tombstone of a move since the backup. The output [counts as removed](bug-restore-removes-lost-output.md), so datasets shrink. | `test_lost_output_that_has_moved_since_the_backup_stays_listed` |
 | R19-4 | A signal handler writes during the `close` of a text wrapper that has a `BufferedWriter`, or is older than a `gc.freeze()`. [The record is lost](bug-r19-4-text-write-through-a-buffer.md). | `test_handlers_text_write_during_close_passes_a_buffered_writer` |
 
@@ -30,15 +29,11 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R18-5 | A task loses a file to `retry --exclude`, and resumes from a local file or, by the code, from an output's existence or size, or from an output of release 0.1. [Only reads of outputs that name the task are refused](bug-r18-5-replaced-checkpoint-after-an-exclusion.md), so its result can have the excluded file and lack another. | `test_task_does_not_resume_a_local_checkpoint_from_before_an_exclusion` |
 | R20-2 | A task saves a checkpoint after `retry --exclude`, and an older backup is restored. The retried task has the excluded file again, but [extends that checkpoint](bug-r20-2-restore-undoes-an-exclusion.md), so it can skip one file and count another twice. | `test_task_does_not_extend_a_checkpoint_after_a_restore_has_undone_its_exclusion` |
 | R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
-| local 1 | A task appends to a local file, and runs again after `retry`, with `--output` or `--on-revoke requeue`, at another site, or untraced. Its rows are doubled, since [a log looks the same](bug-lost-task-repeats-local-appends.md). The error before a retry [names only one file](bug-r13-3-incomplete-append-error.md) (R13-3). A long broker outage [also requeues a job](bug-r17-2-requeue-after-lease-expiry.md) (R17-2). | `test_retry_does_not_repeat_an_append_to_a_local_file` |
-| local 2 | A task runs `touch -m` on a copied match of `--output`. It saves that file; [the fix was undone](bug-touched-trial-result.md). | `test_task_does_not_save_a_touched_trial_result` |
 | R17-7 | SIGTERM, SIGINT or SIGHUP kills a background writer within 1 s of its command's exit. The task completes with a partial result, since [`kill $!` looks the same](bug-r17-7-terminated-background-writer.md). | `test_writer_that_is_terminated_right_after_its_command_fails_it` |
-| R13-4 | A lost task has appended by a seek or in SQLite. Its rows are [doubled](bug-r13-4-undetected-appends.md). | `test_lost_task_does_not_repeat_an_append_by_a_seek` |
+| local 6 | A supervisor is killed between the return of a task's files and its report. The job fails, and `retry --exclude` removes all of that task's inputs while no other task is left to run. The task's files stay in the submit directory, since only a supervisor withdraws them. | |
 | T15-1 | A task appended to an output under release 0.1, and another job or a user has appended since. A retry [adds the task's rows again](bug-t15-1-retry-of-unknown-tasks.md). | `test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer` |
 | R18-8 | A user updated a failed task's file in the job's directory under an earlier release. A retry [does not move it aside](bug-r18-8-file-updated-under-an-earlier-release.md), so its rows count. | `test_retry_moves_a_file_aside_that_a_user_has_updated_under_an_earlier_release` |
-| R8-6 | A task renames a copied trial result to match `--output`, and touches it or appends to it, and 64 other data files are newer. Every task saves the trial's data. | `test_old_trial_result_is_not_extended_under_another_name` |
 | header label | A dump's second header is a comment with an unknown label, and has another column order. [The columns are swapped](bug-import-header-label-without-a-colon.md). | `test_second_header_with_an_unknown_label_swaps_no_columns` |
-| K10 | With `--output`, a program computes the submit directory's path, which no argument, variable or copied file spells out, or the job itself also changes the file. Tasks read an edit after the submission. | `test_data_file_with_a_computed_path_is_read_as_submitted` |
 
 ## Failures and hangs
 
@@ -52,17 +47,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R8-9 | A rerun task resumes only from its output's size, a local file or an HTTPS read, and appends to that output outside the job's directory. It fails, since [a task that starts again looks the same](bug-r8-8-r8-9-checkpoint-evidence.md). The fix of R2-4 caused it. | `test_task_resumes_from_the_size_of_its_output` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
 | K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |
-| R12-1 | A task with several `{file}` runs or checked originals gets a signal without `SA_RESTART` in a shared, writable `mmap`. The call fails with `EINTR`. | `test_signal_interrupts_no_mapping_of_a_file_run` |
-| R12-3 | A task moves a copied parameter file into an output, and extends it. It fails, since [a trial's result looks the same](bug-r6-4-renamed-trial-result.md). The fix of R8-6 caused it. | `test_parameter_file_may_be_moved_into_an_output_and_extended` |
-| local 3 | Tasks write different texts to one status file, or reuse a scratch file that is neither named so nor temporary. They fail, since [a result looks the same](bug-undeclared-and-read-results.md). The fix of K9 caused it. | `test_tasks_may_overwrite_a_status_file` |
-| R13-5 | A lost task appends to its log, or to a file that it has emptied with `ftruncate`. It [fails until a retry](bug-r13-5-refused-appends.md). The fix of local 1 caused it. | `test_lost_task_may_append_to_its_log_or_an_emptied_file` |
-| R13-6 | Tasks reuse a file of which only the directory has a scratch name. They [fail](bug-r13-6-scratch-directories.md). The fix of K9 caused it. | `test_tasks_may_reuse_a_file_in_a_scratch_directory` |
-| R17-4 | An `--output` job has several tasks, and its command or a copied file mentions `COSTAGE_SUBMIT_DIRECTORY`. A signal without `SA_RESTART` makes a read-only `open` [fail with `EINTR`](bug-r17-4-interrupted-reads.md). The fix of R13-1 caused it. | `test_signal_interrupts_no_read_only_open_of_a_copied_file` |
 | R17-5 | A command does not wait for its helper, whose child then gets SIGKILL from a handler or `PR_SET_PDEATHSIG`. The task [fails, sometimes by chance](bug-r17-5-helper-kills-its-child.md). The fix of unnoticed background kills caused it. | `test_terminated_helper_may_kill_its_child` |
-| R17-6 | Consecutive tasks reuse a scratch file in whose name `tmp` is no whole word, or one outside their private directories with `--output`. They [fail](bug-r17-6-scratch-names.md). The fix of R13-2 caused it. | `test_tasks_may_reuse_a_hidden_scratch_file` |
-| local 5 | Concurrent tasks write their process ids to one file, and their reads are not traced. They fail [even if nothing reads it](bug-r17-3-shared-pid-file.md) (R17-3), since [one may read it back](bug-r13-1-pid-file-read-back.md). The fix of R13-1 caused it. | `test_concurrent_tasks_may_share_a_pid_file` |
-| R17-8 | A running task's reaper stalls for 3 s before it [records a close](bug-late-close-records.md). The file counts as open, and its next writer fails, also under a lock. | `test_late_close_record_of_a_running_task_fails_no_lock_holder` |
-| local 4 | Tasks on two machines use one node-local path, which has a single write record. A task that rewrites its own file fails. By the code, the other machine's write can also hide an overwrite. | `test_tasks_on_two_machines_may_use_equal_node_local_paths` |
 | K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
 | copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`, since [its disk may be old](bug-tape-first-reads-logged-as-lost.md). Nothing is read twice. | `test_reboot_does_not_make_first_reads_count_as_lost_copies` |
@@ -78,7 +63,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R18-7 | A job appends to an older log, and completes after the backup. After the restore, its retry asks for a rename or a repaired copy, and then fails on that copy. The fix of T18-4 caused it; [its own fix was undone](bug-r18-7-r20-3-requested-copy-after-a-restore.md). | `test_retry_of_a_completed_job_after_a_restore_extends_the_copy_that_it_has_asked_for` |
 | R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. | `test_job_on_outputs_after_the_backup_can_be_repeated_under_its_name` |
 | T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](bug-t12-6-saves-take-reserved-space.md), and it fails. | `test_other_users_take_no_reserved_output_space` |
-| late start | A job is cancelled, also by a ban, while its site's agent is down. Its workers hear only from that agent, so their commands go on, and assigned tasks and `{file}` runs start until the lease expires, within `server_lost_timeout`. They can write local files, but no output. | `test_no_command_starts_after_a_cancellation_while_the_agent_is_down` |
+| late start | A job is cancelled, also by a ban, while its site's agent is down. Its workers hear only from that agent, so their commands go on, and assigned tasks and `{file}` runs start. They can write local files, but no output. | `test_no_command_starts_after_a_cancellation_while_the_agent_is_down` |
 
 ## Other promises
 
@@ -96,9 +81,6 @@ Models found these by reading, or saw them once. None has been tried.
 - One read of a replaced output never ended, after disks at both of its sites were lost 16 s apart.
 - After two upgrades, a restore of the oldest backup awaited drained, erased servers again.
 - A rename of a file that another mount has open for appending once left the target incomplete, and recreated an empty source.
-- On a resumed machine, an expired attempt can write through an open descriptor for 0.2 s before it is killed.
-- `test_exclusion_does_not_hide_what_a_cancelled_task_has_removed` failed once, and its output is lost. It then passed over 130 times, also with stalled
-  processes and in either order of its tasks. An earlier version needed task 0 to start first, which may have been the cause.
 - After the loss of all control state, the retry of a job that completed after the backup can repeat an append. After any restore of such a job, a file in its
   directory that a user has since updated does not move aside, and a rerun may overwrite it. See [T18-4](bug-t18-1-t18-4-restore-of-a-completed-job.md).
 - After a restore, the removal of a result that a user has corrected may reopen no task.

@@ -1,0 +1,57 @@
+# A task's local files as a transaction
+
+## Problem
+
+Release 0.3 traced every write of a task with seccomp, and guessed from names and delays which files were results. Of 37 ordinary job
+scripts, 12 failed. One completed with 17,200 to 30,700 events instead of 7,500, because tasks shared `$TMPDIR`. Sixteen rows of
+`open-faults.md` came from that mechanism, and half of them from fixes of the others.
+
+Now each task runs in a private copy, and its changes are a difference. `docs/tasks.md` has the rules.
+
+## Returning files exactly once
+
+There are two commits: the renames in the submit directory, and the broker's record. A job must not complete before its files are
+back, or an `--after` job would miss them. So the renames come first, and a crash can leave returned files of a task that runs again.
+
+| Option | Verdict |
+| --- | --- |
+| The rerun finds the local commit, skips the command and reports success | Rejected. Its standard output and direct outputs belong to the earlier attempt and have moved aside, and the broker also reruns tasks on purpose. |
+| Return everything at the job's end | Rejected. No process is certain to run last, and a failed job would return nothing. |
+| A lease from the agent, as in 0.3 | Rejected. It needs the agent's directory and clocks in step, and stops work in an outage. |
+| **The rerun withdraws what its task has returned** | Chosen. It needs only the submit directory's file system. |
+
+The ledger is an undo log under `flock`. Undo beats redo here, because a rename that can never succeed (a read-only subdirectory) would block
+every later task. Each move records its inode, so undoing needs no guess about which renames were made. A `Start` record with the attempt
+fences the runs of a cut-off site.
+
+The ledger stays after a job that returned files, at about 200 bytes a file. No supervisor can know that the broker has recorded the last
+task, and without the ledger a rerun would take its own rows for an older file and append to them.
+
+A retry takes a new copy, so that a corrected script counts, but undoes the job's own changes in it. Otherwise task 1 would start from task
+0's `rows`, and `costage-JOB/*/rows` would hold them twice. An automatic requeue keeps the first copy.
+
+A replaced file always moves to `costage-JOB.before/`, also with one writer: a second writer or a withdrawal may yet need it.
+
+## Smaller decisions
+
+- **Bytecode.** `PYTHONPYCACHEPREFIX` was the plan, but it also hides the bytecode of installed packages. Importing numpy, uproot and costage took
+  2.2 to 2.9 CPU s with an empty prefix, against 1.4 to 1.9 s without it or with `PYTHONDONTWRITEBYTECODE`, which we set instead (three runs each).
+- **Arguments with `--output`.** Pointing every path at the copy would drop the results of `--out $PWD/results`. Only copied files with data, and matches, are
+  translated. A program that appends to a non-empty file by its absolute path now gets the notice about dropped files.
+- **Neighbors.** 0.3 mirrored the parent only if some text contained `../`, which misses `Path(__file__).parent.parent`. Three levels are now always mirrored.
+- **Linked files.** A change of size or time fails a task, also if the task made it, since nothing tells who wrote. So a job that overwrites large
+  results of an earlier job in place fails with that reason. A file that the job's own return has replaced is exempt, or a rerun of any analysis that
+  unlinks first, as ROOT does, would fail. A missing original is no change: the site may not share the directory, and a reader gets `ENOENT`.
+- **`{file}` runs with `--output`** still fail on an overwrite, because an output has one name. Without `--output`, each run's changed files are copied, since the next run
+  may truncate them. `printf 1 > h; printf 12 > h` looks like an append, so the last 64 small files get a private mapping, which a truncation discards.
+- **Snapshots** are encrypted with a key derived from their content, and the key is kept in the encrypted environment. A random key would store
+  the same directory once for each of a thousand submissions.
+
+## The faults of 0.3
+
+| Outcome | Faults |
+| --- | --- |
+| Gone | local 1, local 3, local 4, local 5, R12-1, R12-3, R13-3 to R13-6, R17-3, R17-4, R17-6, R17-8; K9 inside the copy |
+| A stated error | local 2: `touch -m` on a copied match cannot be told from a write of equal bytes, so both fail the task |
+| Outside the contract | K9 through a link or a daemon; K10, a path that the program computes; R8-6, a copied file that the task renames to an output and changes |
+| Still open | R17-5 and R17-7, the sender of a signal; local 6 |
