@@ -34,6 +34,8 @@ class SimulatedServer:
     fault: str | None = None
     """`killed`, `mute`, `erased`, `denying` or `corrupt`"""
     idle_at: float = 0.0
+    disk_delay: float = 0.0
+    """Delays only its replies to reads."""
     sent_bytes: int = 0
     loads: list = field(default_factory=list)
     """The block numbers of each load."""
@@ -147,5 +149,5 @@ class ReadSimulator:
         if link_rate := self.link_rates.get(server.site):
             sent_at = max(self._link_idle_times.get(server.site, 0.0), sent_at) + len(data) / link_rate
             self._link_idle_times[server.site] = sent_at
-        delay += sent_at - self.now
+        delay += sent_at - self.now + server.disk_delay * isinstance(request, Fetch)
         self._schedule_event(delay, request, self.planner.handle_reply, memoryview(data), tags, 0.0, server.rate)

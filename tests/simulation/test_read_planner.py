@@ -119,6 +119,28 @@ def test_scan_survives_the_loss_of_a_server_that_has_loaded_its_run():
 
 
 @pytest.mark.parametrize("runs", [WHOLE_BLOCK, PAGES[1]])
+def test_scan_leaves_a_slow_disk_that_has_dropped_its_loaded_run(runs):
+    def slow_down_disk():
+        straggler.rate, straggler.disk_delay = 0.3 * straggler.rate, 1.0
+        simulator.planner.handle_rate_report(simulator.now, straggler, straggler.rate)
+
+    simulator = ReadSimulator({"east": 10})
+    straggler = simulator.get_server(3)
+    scan_blocks(simulator, [(number, runs) for number in range(8)], slow_down_disk)
+
+
+def test_rate_report_moves_pending_loads_to_parity_before_any_reply():
+    simulator = ReadSimulator({"east": 10})
+    read, straggler = simulator.create_read()[0], simulator.get_server(3)
+    simulator.planner.load_blocks(0.0, read, dict.fromkeys(range(8), 1.0))
+    simulator.planner.take_commands()
+    simulator.planner.handle_rate_report(0.0, straggler, 0.3 * straggler.rate)
+    commands = simulator.planner.take_commands()
+    assert [load.server for load in commands.cancellations] == [straggler]
+    assert [source.block_number < 0 for load in commands.requests for source in load.sources] == [True]
+
+
+@pytest.mark.parametrize("runs", [WHOLE_BLOCK, PAGES[1]])
 def test_disk_that_reports_a_low_rate_gets_no_further_load_or_read(runs):
     simulator, keys = ReadSimulator({"east": 10}), [(number, runs) for number in range(16)]
     (straggler := simulator.get_server(3)).rate *= 0.4

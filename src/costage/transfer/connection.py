@@ -103,6 +103,8 @@ class BlockConnection:
         """From the latest reply: the server's estimate of how long a new request of this client would queue."""
         self.service_rate = 0.0
         """From the latest reply: the server's send rate over all clients while it is busy."""
+        self.on_keepalive: Callable[[BlockConnection], None] = lambda _: None
+        """A server sends one as soon as it becomes slow."""
         self.data_received_at = -math.inf
         """The loop's time when data of a reply last arrived. Keepalives do not count."""
         self.is_superseded = False
@@ -347,6 +349,8 @@ class BlockConnection:
                 self._fail_connection(error)
             elif self._challenge is None and metadata:
                 self._answer_challenge(metadata)
+            else:
+                self.on_keepalive(self)
         return None
 
     def _complete_request(self, request: PendingRequest) -> None:

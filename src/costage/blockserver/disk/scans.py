@@ -9,6 +9,8 @@ from costage.blockserver.disk.meter import RUN_BLOCK_COUNT
 from costage.blockserver.disk.operations import Callback, DiskAccount
 from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
 
+MIN_RUN_BLOCK_COUNT = 5
+"""A run of this length has 78% of the rate of a whole one."""
 _CONTINUATION_TIME = 0.25
 """How much later than the end of a scan a load may be due, and still continue it."""
 
@@ -73,6 +75,13 @@ class PieceScan:
         """Return the time until a held block is read. A reader that is late is expected to take as long again."""
         return abs(self.read_time - now) + held_index * self.block_interval
 
+    def count_due_blocks(self, now: float, delay: float) -> float:
+        """Return how many of its held and pending blocks are read within `delay`."""
+        if not (count := len(self.held) + len(self.pending)):
+            return 0
+        first_delay = self.estimate_delay(now, 0) if self.held else max(self.deadline - now, 0)
+        return min(1 + (delay - first_delay) / max(self.block_interval, 1e-3), count) if delay >= first_delay else 0
+
     def estimate_read_time(self, number: int) -> float:
         if number in self.held:
             return self.read_time + list(self.held).index(number) * self.block_interval
@@ -82,7 +91,7 @@ class PieceScan:
         """Return the first pending load's blocks, and unless it is urgent, those of the next loads that fit a run."""
         numbers: list[int] = []
         for load, group in itertools.groupby(self.pending, lambda number: self.pending[number][1]):
-            if len(extended := [*numbers, *group]) > RUN_BLOCK_COUNT and numbers:
+            if len(extended := [*numbers, *group]) > RUN_BLOCK_COUNT and len(numbers) >= MIN_RUN_BLOCK_COUNT:
                 break
             numbers = extended
             if load.is_urgent:

@@ -8,6 +8,7 @@ import contextlib
 import mmap
 import os
 import secrets
+import time
 from collections.abc import Iterator
 
 from costage.blockserver.disk.driver import Disk
@@ -42,7 +43,7 @@ async def run_scrubber(disk: Disk, rate: float) -> None:
     while True:
         await scrub_pieces(disk, rate, after_key)
         after_key = None
-        await asyncio.sleep(_PIECE_INTERVAL if _is_slow(disk) else PASS_INTERVAL)
+        await _sleep_unless_slow(disk, _PIECE_INTERVAL if _is_slow(disk) else PASS_INTERVAL)
 
 
 async def scrub_pieces(disk: Disk, rate: float, after_key: PieceKey | None = None) -> None:
@@ -53,11 +54,18 @@ async def scrub_pieces(disk: Disk, rate: float, after_key: PieceKey | None = Non
         duration, run = step
         if run:
             await _scrub_run(disk, *run, slots)
-        await asyncio.sleep(min(duration, _MEASUREMENT_INTERVAL) if _is_slow(disk) else duration)
+        await _sleep_unless_slow(disk, duration)
 
 
 def _is_slow(disk: Disk) -> bool:
-    return disk.scheduler.meter.speed < SLOW_RATE_FRACTION
+    return disk.scheduler.get_speed(time.monotonic()) < SLOW_RATE_FRACTION
+
+
+async def _sleep_unless_slow(disk: Disk, duration: float) -> None:
+    """Clients avoid a slow disk, so only the scrubber's runs show its recovery."""
+    while duration > 0:
+        await asyncio.sleep(min(duration, _MEASUREMENT_INTERVAL))
+        duration = 0 if _is_slow(disk) else duration - _MEASUREMENT_INTERVAL
 
 
 def _run_batch(steps: Iterator[_Step]) -> _Step:

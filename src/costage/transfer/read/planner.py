@@ -139,6 +139,12 @@ class ReadPlanner:
         if has_changed:
             self._replan_all(now)
 
+    def handle_rate_report(self, now: float, server: ServerEndpoint, service_rate: float) -> None:
+        health = self.routes.get_health(server)
+        was_slow, health.rate = health.is_slow, service_rate or health.rate
+        if health.is_slow != was_slow:
+            self._replan_all(now)
+
     def handle_failure(self, now: float, request: Request, error: CostageError) -> None:
         was_usable = request.health.error is None
         if not isinstance(request, Ping):

@@ -146,7 +146,7 @@ class BlockReader:
         self._requests[request] = self._write_request(self.pool.get_connection(request.server), request)
 
     def _write_request(self, connection: BlockConnection, request: Request) -> PendingRequest:
-        callback = self._handle_reply
+        callback, connection.on_keepalive = self._handle_reply, self._handle_keepalive
         if isinstance(request, Ping):
             return connection.send_ping(callback, request)
         file = request.read.file
@@ -172,6 +172,10 @@ class BlockReader:
             )
         else:
             self.planner.handle_failure(now, request, pending.error)
+        self._execute_commands()
+
+    def _handle_keepalive(self, connection: BlockConnection) -> None:
+        self.planner.handle_rate_report(time.monotonic(), connection.server, connection.service_rate)
         self._execute_commands()
 
     def _start_timer(self, expires_at: float) -> None:

@@ -53,8 +53,9 @@ class StallDetector:
             if (delay := health.get_ping_delay(now)) > max(tolerance, slack / 2):
                 self._attribute_delay(now, request, delay)
         self._ping_server(now, request.server, now - 2 * interval)
+        has_lost_loads = isinstance(request, Fetch) and health.is_slow and _distrust_loads(request)
         request.review_at = now + min(interval, _PROBE_INTERVAL)
-        return health.get_cost(now) != old_cost
+        return has_lost_loads or health.get_cost(now) != old_cost
 
     def record_reply(self, now: float, request: Request, backlog: float, service_rate: float) -> bool:
         """Return whether the reply has changed the cost of its server."""
@@ -107,6 +108,14 @@ class StallDetector:
                 site.avoided_until = now + _LINK_AVOIDANCE_TIME
             elif site_delay > _LOCAL_SITE_TOLERANCE:
                 site.avoided_until = now + _MAX_AVOIDANCE_TIME
+
+
+def _distrust_loads(fetch: Fetch) -> bool:
+    """A server answers a read from memory at once, so it lacked buffers. Return whether a load counted as complete."""
+    loads = [load for load in fetch.read.plan.loads.values() if load.is_complete and load.health is fetch.health]
+    for load in loads:
+        load.is_complete = False
+    return bool(loads)
 
 
 def _get_operands_delay(request: Load | Fetch) -> float:
