@@ -2,6 +2,7 @@
 
 Worst first. The tests are expected failures in `tests/known_bugs`. A fault without one has no test yet, and is known from reading the
 code unless its row says otherwise. The `bug-*.md` entries have the partial fixes and the rejected options.
+[The output contract](output-contract.md) lists the rows that it has removed.
 
 ## Lost data
 
@@ -9,42 +10,22 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
 | D10 | All control state and both replicas of an output are lost, and a surviving disk has the tombstone of a move since the backup. The output [counts as removed](bug-restore-removes-lost-output.md), so datasets shrink. | `test_lost_output_that_has_moved_since_the_backup_stays_listed` |
-| R19-4 | A signal handler writes during the `close` of a text wrapper that has a `BufferedWriter`, or is older than a `gc.freeze()`. [The record is lost](bug-r19-4-text-write-through-a-buffer.md). | `test_handlers_text_write_during_close_passes_a_buffered_writer` |
 
 ## Wrong answers
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| clients 5 | A Python program with an output open on the mount calls `sys.exit(3)` in the function that has the file, or fails with SIGINT ignored, or on Linux before 6.15. The partial output is complete; [its close looks deliberate](bug-clients-5-python-closes-before-failing.md). | `test_failed_python_program_leaves_its_open_output_incomplete` |
-| T17-4 | `cat`, `awk`, `tar` or a `set -e` loop fails with its output redirected to the mount. The partial output is complete, since [they close it first](bug-t17-4-failed-cat-completes-its-redirection.md). | `test_redirection_of_a_failed_cat_stays_incomplete` |
-| T17-7 | A mount has an unsaved append, and another client saves the output. `stat` and opens with `r+` or `a+` on that mount [get the superseded version](bug-t17-7-update-joins-a-stale-append.md). | `test_open_for_update_sees_a_replacement_of_a_file_with_an_unsaved_append` |
 | T17-3 | An unclosed, compressed or buffered pyarrow stream is released, other than at the end of an `except` clause or at exit. [Its destructor completes the output](bug-t17-3-destructor-of-an-arrow-stream.md). | `test_unclosed_arrow_stream_is_not_saved_when_its_function_returns` |
-| clients 11 | A glob on the mount matches no alias of an unfinished job, and its first command only passes the matches on, as in `cat $(ls [12]/0/x)`, or they are first opened after 30 s. That job is omitted. | `test_shell_wildcard_does_not_skip_a_failed_job` |
-| T17-9 | SIGKILL ends `costage get`, which is resumed on another host, in another PID namespace or after a reboot; or a signal kills fsspec's `get`. Truncated `.costage-*.part` files [stay in the copy](bug-t17-9-temporary-files-of-a-killed-get.md). | `test_get_that_is_resumed_on_another_host_leaves_no_temporary_file` |
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
-| R10-2 | A writer creates and locks its result on the mount, another mount's `flock -n` on it is refused, and the writer fails before its first write. [The contender has completed the empty file](bug-r10-2-locked-empty-result.md). | `test_refused_contender_does_not_complete_the_result_of_a_failed_lock_holder` |
-| R8-7 | On the mount, a pattern such as `skims/*/a` matches an unfinished job's files outside its directory, and they are first opened after 30 s, or by no descendant of the expanding process. The result is partial. | `test_piped_glob_does_not_omit_a_failed_task` |
-| T13-4 | Tasks append to a shared output, and resume from checkpoints. A retry moves that output to `earlier-attempts`, and the job completes without its rows; [moving the checkpoints too loses other results](bug-t13-4-checkpoints-of-moved-data.md). | `test_retry_keeps_the_shared_rows_of_tasks_that_resume_from_checkpoints` |
-| R18-5 | A task loses a file to `retry --exclude`, and resumes from a local file or, by the code, from an output's existence or size, or from an output of release 0.1. [Only reads of outputs that name the task are refused](bug-r18-5-replaced-checkpoint-after-an-exclusion.md), so its result can have the excluded file and lack another. | `test_task_does_not_resume_a_local_checkpoint_from_before_an_exclusion` |
-| R20-2 | A task saves a checkpoint after `retry --exclude`, and an older backup is restored. The retried task has the excluded file again, but [extends that checkpoint](bug-r20-2-restore-undoes-an-exclusion.md), so it can skip one file and count another twice. | `test_task_does_not_extend_a_checkpoint_after_a_restore_has_undone_its_exclusion` |
-| R2-4 | Only one task has ever written an output outside its job's directory, and it runs again, reads or tests for an earlier output, and adds its rows anyway, as with SQLite. They are doubled, since [a task that resumes looks the same](bug-r2-4-r2-5-r2-6-repeated-appends.md). | `test_retry_does_not_repeat_an_append_to_a_file_that_its_task_reads` |
 | R17-7 | SIGTERM, SIGINT or SIGHUP kills a background writer within 1 s of its command's exit. The task completes with a partial result, since [`kill $!` looks the same](bug-r17-7-terminated-background-writer.md). | `test_writer_that_is_terminated_right_after_its_command_fails_it` |
 | local 6 | A supervisor is killed between the return of a task's files and its report. The job fails, and `retry --exclude` removes all of that task's inputs while no other task is left to run. The task's files stay in the submit directory, since only a supervisor withdraws them. | |
-| T15-1 | A task appended to an output under release 0.1, and another job or a user has appended since. A retry [adds the task's rows again](bug-t15-1-retry-of-unknown-tasks.md). | `test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer` |
-| R18-8 | A user updated a failed task's file in the job's directory under an earlier release. A retry [does not move it aside](bug-r18-8-file-updated-under-an-earlier-release.md), so its rows count. | `test_retry_moves_a_file_aside_that_a_user_has_updated_under_an_earlier_release` |
-| header label | A dump's second header is a comment with an unknown label, and has another column order. [The columns are swapped](bug-import-header-label-without-a-colon.md). | `test_second_header_with_an_unknown_label_swaps_no_columns` |
 
 ## Failures and hangs
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| R1-3 | The last program of a shell's redirection on the mount is a false condition, and no standard predicate such as `cmp`. The mount cannot tell it from a failure, so the whole output stays incomplete. | `test_redirection_that_ends_with_a_false_condition_is_complete` |
 | R19-1 | A new `O_APPEND` file is renamed on the mount while it is open, and another client saves that name. Its close [fails with `EIO`](bug-r19-1-concatenated-replacements.md). The fix of T17-6 caused it. | `test_later_rename_of_an_open_appended_file_replaces_an_earlier_one` |
-| R12-4 | `python -c` runs in a directory of the mount, which its imports list. For 30 s it cannot read by name a file that another, unfinished job has saved below it, since [a glob looks the same](bug-l8-partial-results-outside-job-directory.md). The fix of R8-7 caused it. | `test_python_import_does_not_block_a_named_checkpoint` |
-| R14-1 | A signal handler writes during the `close` of an output with a cache or a compressor. [Its write raises `ValueError`](bug-r14-1-text-write-during-close.md), which ends the save unless the handler catches it. | `test_signal_handler_writes_through_a_cache_or_compressor_during_close` |
-| R14-3 | A signal handler writes to an output more often than a save takes. [The save restarts](bug-r14-3-periodic-handler-stalls-close.md) until its `timeout`, by default for ever. Since the fix of R14-1, that includes text files. | `test_close_ends_while_a_periodic_handler_writes` |
-| R8-9 | A rerun task resumes only from its output's size, a local file or an HTTPS read, and appends to that output outside the job's directory. It fails, since [a task that starts again looks the same](bug-r8-8-r8-9-checkpoint-evidence.md). The fix of R2-4 caused it. | `test_task_resumes_from_the_size_of_its_output` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
 | K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |
 | R17-5 | A command does not wait for its helper, whose child then gets SIGKILL from a handler or `PR_SET_PDEATHSIG`. The task [fails, sometimes by chance](bug-r17-5-helper-kills-its-child.md). The fix of unnoticed background kills caused it. | `test_terminated_helper_may_kill_its_child` |
@@ -54,13 +35,9 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | outside 9 | Only one file is requested while a remote recall command calls every file missing. The intact file fails until a retry; [a bad file looks the same](tape-limits.md). | `test_lost_namespace_of_a_recall_command_fails_no_lone_file` |
 | K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | `test_search_without_any_later_state_ends_on_full_disks` |
 | K54 | Open, replaced outputs exceed a quarter of a site, their reader reaches no agent for 5 minutes, or both of their sites are lost in turn. Their reads fail. | `test_open_replaced_outputs_may_exceed_a_quarter_of_a_site` |
-| T11-6 | A successful program terminates a worker that has printed to its redirection on the mount, or a producer gets SIGPIPE, as in `{ seq 99999 \| head; } > out 2>&1`. The output stays incomplete, since [the worker's output may be partial](bug-t11-5-t11-6-killed-inheritors.md). | `test_redirection_is_complete_after_its_program_has_terminated_a_worker` |
-| R6-10 | A shell fails with `9> LOCK` open on the mount, or the creator of a `LOCK` without a lock file's name fails. A later `9>> LOCK` is refused, as an append to an incomplete output; `9> LOCK` and `flock LOCK` work. | `test_lock_file_of_a_failed_truncating_shell_can_be_opened_for_appending` |
-| clients 10 | `rm -r JOB/*` of an unfinished job on the mount gets only aliases, and is refused; `rm -r JOB` works. | `test_wildcard_removes_the_files_of_a_failed_job` |
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
 | R21-2 | After `retry --exclude`, a task opens its earlier output without truncation, only to replace it. [It fails](bug-r21-2-replacement-after-an-exclusion.md). The fix of R18-5 caused it. | `test_task_may_touch_and_replace_its_output_after_an_exclusion` |
-| R18-7 | A job appends to an older log, and completes after the backup. After the restore, its retry asks for a rename or a repaired copy, and then fails on that copy. The fix of T18-4 caused it; [its own fix was undone](bug-r18-7-r20-3-requested-copy-after-a-restore.md). | `test_retry_of_a_completed_job_after_a_restore_extends_the_copy_that_it_has_asked_for` |
 | R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. | `test_job_on_outputs_after_the_backup_can_be_repeated_under_its_name` |
 | T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](bug-t12-6-saves-take-reserved-space.md), and it fails. | `test_other_users_take_no_reserved_output_space` |
 | late start | A job is cancelled, also by a ban, while its site's agent is down. Its workers hear only from that agent, so their commands go on, and assigned tasks and `{file}` runs start. They can write local files, but no output. | `test_no_command_starts_after_a_cancellation_while_the_agent_is_down` |

@@ -85,6 +85,8 @@ def test_outputs_of_an_unfinished_job_are_refused_as_a_whole_and_readable_by_nam
         root, client, filesystem = f"/outputs/demo/{job.id}", costage.Client(), fsspec.filesystem("costage")
         calls = {
             "dataset": lambda: client.submit(root, ["true"], dry_run=True),
+            "dataset of names": lambda: client.submit([f"{root}/0/result"], ["true"], dry_run=True),
+            "dataset of a task": lambda: client.submit(f"{root}/0", ["true"], dry_run=True),
             "dataset glob": lambda: client.stage(f"/outputs/demo/{job.id}*/*/result", dry_run=True),
             "get -r": lambda: run_costage("get", "-r", root, tmp_path / "get"),
             "cat glob": lambda: run_costage("cat", f"{root}/*/result"),
@@ -101,10 +103,11 @@ def test_outputs_of_an_unfinished_job_are_refused_as_a_whole_and_readable_by_nam
         (tmp_path / "status").write_text("1")
         assert job.wait(TIMEOUT).state == "failed"
         assert not list_accepted_calls(calls, costage.ConflictError, "is failed, and 1 of its 2 tasks")
+        assert os.listdir(f"{mount}{root}") == ["0"]
         with pytest.raises(OSError, match=root):
-            os.listdir(f"{mount}{root}")
+            Path(f"{mount}{root}/0/result").read_bytes()
 
-        assert Path(f"{mount}{root}/0/result").read_bytes() == fetch_body("GET", f"{root}/0/result") == b"0\n"
+        assert costage.open(f"{root}/0/result").read() == fetch_body("GET", f"{root}/0/result") == b"0\n"
         assert filesystem.find(f"{root}/0") == run_costage("ls", "-1", f"{root}/*/*").split() == [f"{root}/0/result"]
         assert filesystem.glob("/outputs/demo/unrelated*/*/result") == []
         assert run_costage("cat", "--allow-incomplete", f"{root}/*/result") == "0\n"
@@ -116,6 +119,37 @@ def test_outputs_of_an_unfinished_job_are_refused_as_a_whole_and_readable_by_nam
         assert job.retry().wait(TIMEOUT).completed_task_count == 2
         assert list_accepted_calls(calls, costage.ConflictError, "") == list(calls)
         assert sorted(os.listdir(f"{mount}{root}")) == ["0", "1"]
+
+    testbed.run_function("east", check_interfaces)
+
+
+def test_file_of_an_unfinished_task_is_read_only_on_request(testbed, mount, tmp_path):
+    def check_interfaces():
+        script = "path=$COSTAGE_OUTPUT_DIRECTORY/a; printf half | costage put - $path; costage cat $path; exit 3"
+        status = submit_script(script, tmp_path, workers=1).wait(TIMEOUT)
+        assert status.reason_code == "worker_failed"
+        path, filesystem = f"/outputs/demo/{status.id}/0/a", fsspec.filesystem("costage")
+        calls = {
+            "open": lambda: costage.open(path),
+            "update": lambda: costage.open(path, "r+b").abort(),
+            "cat": lambda: run_costage("cat", path),
+            "fsspec": lambda: filesystem.cat_file(path, 0, 2),
+            "GET": lambda: fetch_body("GET", path),
+            "get": lambda: run_costage("get", path, tmp_path / "get"),
+            "fsspec get": lambda: filesystem.get(path, str(tmp_path / "fsspec")),
+            "fsspec copy": lambda: filesystem.copy(path, "/outputs/demo/copied"),
+            "COPY": lambda: fetch_body("COPY", path, Destination="/outputs/demo/copied"),
+            "dataset": lambda: costage.Client().submit([path], ["true"], dry_run=True),
+        }
+        assert not list_accepted_calls(calls, costage.ConflictError, f"job {status.id} is failed")
+        with pytest.raises(OSError, match=path):
+            Path(f"{mount}{path}").read_bytes()
+        assert (
+            costage.open(path, allow_incomplete=True).read() == fetch_body("GET", path, **ALLOW_INCOMPLETE) == b"half"
+        )
+        run_costage("get", "--allow-incomplete", path, tmp_path / "get")
+        assert (tmp_path / "get").read_text() == run_costage("cat", "--allow-incomplete", path) == "half"
+        assert run_costage("run", path, "--allow-incomplete", "--rate", "1MB/s", "--", "cat", "{files}") == "half"
 
     testbed.run_function("east", check_interfaces)
 
@@ -163,7 +197,7 @@ def test_retry_moves_the_files_of_failed_tasks_aside(testbed, tmp_path):
         (tmp_path / "attempt").write_text("0")
         job = submit_script(script, tmp_path)
         assert job.wait(TIMEOUT).failed_worker_indexes == (1,)
-        assert costage.open(f"/outputs/demo/{job.id}/1/part-0").read() == b"0\n"
+        assert costage.open(f"/outputs/demo/{job.id}/1/part-0", allow_incomplete=True).read() == b"0\n"
         (tmp_path / "attempt").write_text("1")
         assert job.retry().wait(TIMEOUT).state == "completed"
         assert set(read_outputs(f"/outputs/demo/{job.id}")) == {"0/part-0", "1/part-1", "flat-0-0", "flat-1-1"}

@@ -91,6 +91,46 @@ def test_terminated_get_leaves_no_temporary_file(testbed, tmp_path, signal_numbe
     assert not list(tmp_path.iterdir())
 
 
+GET_ON_ANOTHER_HOST = """
+import pathlib, signal, sys
+from costage.cli.main import main
+from costage.client import copying
+
+def signal_first_replace(*arguments):
+    pathlib.Path.replace = replace_path
+    signal.raise_signal(signal_number)
+    replace_path(*arguments)
+
+signal_number, replace_path = int(sys.argv.pop(1)), pathlib.Path.replace
+copying._read_pid_namespace, pathlib.Path.replace = lambda: "0" * 16, signal_first_replace
+main()
+"""
+
+
+@pytest.mark.parametrize("interface", ["command", "get", "get_file"])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "running"])
+def test_download_removes_the_temporary_file_of_another_host_and_fails_none(
+    testbed, tmp_path, interface, signal_number
+):
+    def download_twice():
+        command = [sys.executable, "-c", GET_ON_ANOTHER_HOST, str(int(signal_number)), "get", PATHS[0], str(tmp_path)]
+        with subprocess.Popen(command) as process:
+            try:
+                os.waitid(os.P_PID, process.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
+                assert [path.suffix for path in tmp_path.iterdir()] == [".part"]
+                if interface == "command":
+                    subprocess.run(["costage", "get", "--no-clobber", PATHS[0], tmp_path], check=True)
+                else:
+                    getattr(fsspec.filesystem("costage"), interface)(PATHS[0], str(tmp_path / "a1"))
+                assert os.listdir(tmp_path) == ["a1"]
+            finally:
+                process.send_signal(signal.SIGCONT)
+        assert process.returncode == (-signal.SIGKILL if signal_number == signal.SIGKILL else 0)
+        assert (os.listdir(tmp_path), (tmp_path / "a1").read_bytes()) == (["a1"], costage.open(PATHS[0]).read())
+
+    testbed.run_function("east", download_twice)
+
+
 def test_resumed_get_removes_only_the_temporary_files_of_ended_processes(testbed, tmp_path):
     def resume_copy():
         arguments = ["--no-clobber", PATHS[0], str(tmp_path)]
@@ -104,7 +144,7 @@ def test_resumed_get_removes_only_the_temporary_files_of_ended_processes(testbed
                 process.kill()
         subprocess.run(["costage", "get", *arguments], check=True)
 
-    user_name = ".costage-0123456789abcdef-99999999-0123456789abcdef.part"
+    user_name = ".costage-0123456789abcdef-0123456789abcdef-99999999-0123456789abcdef.part"
     (tmp_path / user_name).touch()
     testbed.run_function("east", resume_copy)
     assert set(os.listdir(tmp_path)) == {"a1", user_name}

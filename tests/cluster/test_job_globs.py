@@ -45,14 +45,7 @@ def test_glob_is_refused_until_the_failed_jobs_directory_is_removed(testbed, mou
         job = run_job(f"{script}; exit 1", tmp_path)
         id_pattern, filesystem = f"[1{job.id}]", fsspec.filesystem("costage")
         pattern = f"/outputs/demo/{id_pattern}/*/count.txt"
-        shell_patterns = [f"{id_pattern}*/?/count*.txt", "*/0/count.txt", f"{id_pattern}/*/c*.txt", "?/*/count.txt"]
-        shell_patterns += [f"{id_pattern}/?/count*.txt", f"{id_pattern}/0/count.txt", "?/0/c????.txt"]
-        commands = [f"costage cat '{pattern}'", *(f"cat {mounted_root}/{each}" for each in shell_patterns)]
-        program = "import glob, sys; [print(open(path).read(), end=str()) for path in glob.glob(sys.argv[1])]"
-        commands.append(f"{sys.executable} -c '{program}' '{mounted_root}/?/0/count.txt'")
-        commands.append(f"set -e; for path in {mounted_root}/?/0/count.txt; do test -s $path; cat $path; done")
-        for listing in ("ls -d ?/0/count.txt", "echo */*/count.txt", "echo *", "cat ?/0/count.txt"):
-            assert run_shell(f"cd {mounted_root}; {listing} >&2; cat 1/0/count.txt; exit").stdout == b"1\n", listing
+        commands = [f"costage cat '{pattern}'"]
         assert [command for command in commands if not run_shell(command).returncode] == []
         for expand in (filesystem.glob, costage.Client().stage):
             with pytest.raises(costage.ConflictError, match=f"job {job.id} is failed"):
@@ -74,7 +67,31 @@ def test_job_without_files_refuses_neither_its_own_dataset_nor_an_unrelated_glob
         job = run_job("exit 1", tmp_path)
         filesystem.pipe_file("/outputs/demo/plots/summary", b"text")
         assert filesystem.glob("/outputs/demo/*/summary") == ["/outputs/demo/plots/summary"]
-        assert run_shell(f"cat {mounted_root}/*/summary && rm -r {mounted_root}/{job.id}*").returncode == 0
+        assert run_shell(f"cat {mounted_root}/*/summary && costage rm -r /outputs/demo/{job.id}").returncode == 0
         assert filesystem.glob(pattern) == ["/outputs/demo/1/0/count.txt"]
 
     testbed.run_function("east", expand_globs)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "cat */0/count.txt",
+        "cat $(ls [0-9]*/?/count*.txt)",
+        "echo */*/count.txt | xargs cat",
+        "find . -name count.txt -exec cat {} +",
+        "cp -r $job $TMPDIR/copy",
+        "mv $job/*/count.txt plots",
+        "mv $job moved",
+        f'{sys.executable} -c \'import glob; [open(path, "r+") for path in glob.glob("*/0/count.txt")]\'',
+    ],
+)
+def test_mount_lists_the_files_of_a_failed_job_and_refuses_to_use_them(testbed, mounted_root, tmp_path, command):
+    def use_files():
+        job = run_job("echo 2 | costage put - $COSTAGE_OUTPUT_DIRECTORY/count.txt; exit 1", tmp_path)
+        prefix = f"cd {mounted_root}; job={job.id} TMPDIR={tmp_path}"
+        assert run_shell(f"{prefix}; {command}").returncode
+        assert run_shell(f"{prefix}; echo $job*/*/*").stdout == f"{job.id}/0/count.txt\n".encode()
+        assert run_shell(f"{prefix}; rm -r $job/* && cat */0/count.txt").stdout == b"1\n"
+
+    testbed.run_function("east", use_files)

@@ -262,15 +262,15 @@ def test_killed_writer_leaves_no_complete_output(testbed, run_script, shell):
         ! sh -c 'exec 3> opened; echo half >&3; kill -9 $$'
         ! sh -c 'exec > overwritten; echo half; kill -9 $$'
         ! sh -c 'exec 3>> placeholder; echo half >&3; kill -9 $$'
-        ! sh -c 'echo half; kill -TERM $$' > redirected
-        ! sh -c 'kill -9 $$' > unwritten
-        ! sh -c 'echo half; exit 3' > failed
+        ! (exec sh -c 'echo half; kill -TERM $$' > redirected)
+        ! (exec sh -c 'kill -9 $$' > unwritten)
+        ! sh -c 'exec > synced; echo half; sync synced; echo lost; kill -9 $$'
     """
     run_script(script, shell)
     outputs = testbed.run_function("west", list_outputs, shell)
     complete_outputs = {name: data for name, (data, is_complete) in outputs.items() if is_complete}
     assert complete_outputs == {"succeeded": b"whole\n", "overwritten": b"old\n"}
-    assert outputs["failed"] == (b"half\n", False)
+    assert outputs["synced"] == (b"half\n", False)
     assert sorted(run_script(f"find $OUTPUTS/{shell} -type f ! -perm -1000 -printf '%f '").stdout.split()) == sorted(
         complete_outputs
     )
@@ -354,7 +354,8 @@ def test_workers_stop_without_their_agent(start_testbed, tmp_path):
     """One job is revoked while the agent is paused, and another's directory is lost with the agent's disk."""
 
     def start_worker(name, script):
-        command = ["costage", "submit", "/data", "--rate", "1MB/s", "--", "sh", "-c", f"echo $$ > {name}; {script}"]
+        script = f"echo $$ > $COSTAGE_SUBMIT_DIRECTORY/{name}; {script}"
+        command = ["costage", "submit", "/data", "--rate", "1MB/s", "--", "sh", "-c", script]
         testbed.run_command("east", command, cwd=tmp_path, check=True)
         return psutil.Process(int(wait_until(lambda: (tmp_path / name).exists() and (tmp_path / name).read_text())))
 

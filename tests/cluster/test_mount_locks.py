@@ -182,10 +182,9 @@ def test_update_under_an_expired_lock_is_refused_visibly(run_scenario, mounts):
     python_command = [sys.executable, "-c"]
     # The command, the suffix of the file that it locks, its exit status, and whether the output is then complete.
     cases = {
-        "count": (shell_command, ".lock", 128 + signal.SIGTERM, True),
-        "absent": (shell_command, ".lock", 128 + signal.SIGTERM, True),
+        "count": (shell_command, ".lock", 0, False),
+        "absent": (shell_command, ".lock", 0, False),
         "source": ([*shell_command[:-1], derivation_script], ".lock", 9, True),
-        "trap": ([*shell_command[:-1], f"trap : TERM; {script}"], ".lock", 0, False),
         "closed": ([*python_command, f"{PAUSED_UPDATE_PROGRAM}os.close(descriptor)"], "", 1, False),
         "unclosed": ([*python_command, PAUSED_UPDATE_PROGRAM], "", 0, False),
     }
@@ -220,20 +219,11 @@ def test_lock_file_of_a_failed_shell_can_be_locked_again(run_scenario):
             assert run_shell('(flock 9; exit 5) 9>> "$0"', directory / "appended.lock").returncode == 5
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        '(flock 9; /bin/false >&9) 9>> "$0"',
-        '(flock 9; row=$(false) || exit 1; echo $row >&9) 9>> "$0"',
-        """flock "$0" sh -c '/bin/false >> "$0"' "$0" """,
-    ],
-    ids=["program", "shell", "command"],
-)
-def test_result_that_is_locked_by_its_failed_creator_stays_incomplete(run_scenario, script):
+def test_result_that_is_locked_by_its_killed_creator_stays_incomplete(run_scenario):
     @run_scenario
     def run_script(directory, first, _):
-        assert run_shell(script, first / "rows").returncode == 1
-        assert read_version(f"{directory}/rows") == (b"", False)
+        assert run_shell('exec 9>> "$0"; flock 9; echo half >&9; kill -9 $$', first / "rows").returncode
+        assert read_version(f"{directory}/rows") == (b"half\n", False)
 
 
 def test_wait_for_a_directory_lock_is_no_wait_for_data(run_scenario, tmp_path):

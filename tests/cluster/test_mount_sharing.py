@@ -14,7 +14,6 @@ from pathlib import Path
 import pytest
 
 import costage
-from costage.access.mount.exit_status import CAN_READ_EXIT_STATUS
 from costage.model.segments import ArchiveFile
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.testbed import wait_until
@@ -107,11 +106,11 @@ def test_tail_follows_a_later_appender_and_erases_no_other_append(run_scenario):
         assert read_version(path) == (b"old1234", True)
 
 
-def test_reader_does_not_unlock_a_failed_writers_output(run_scenario):
+def test_reader_does_not_unlock_a_killed_writers_output(run_scenario):
     @run_scenario
     def use_output(path, mounted):
         with mounted.open():
-            run_shell('exec > "$0"; printf part; exit 1', mounted)
+            run_shell('exec > "$0"; printf part; sync "$0"; kill -9 $$', mounted)
             assert run_shell('cat "$0"', mounted).returncode and run_shell('echo >> "$0"', mounted).returncode
         assert read_version(path) == (b"part", False)
 
@@ -165,70 +164,103 @@ def test_lock_outlasts_versions_and_gives_the_latest_content(run_scenario):
 
 
 @pytest.mark.parametrize(
-    ("command", "is_complete"),
+    "command",
     [
-        ("sh -c 'seq 3; exit 1'", False),
-        ("timeout 60 sh -c 'seq 3; exit 1'", False),
-        ("{ sh -c 'exit 1'; echo handled; }", True),
-        ("{ sh -c 'exit 1'; seq 3; }", True),
-        ("{ /bin/echo row; if /bin/false; then echo equal; fi; }", True),
-        ("if cmp -s /bin/sh /dev/null; then echo equal; fi", True),
-        ("{ echo row; cmp -s /bin/sh /missing; }", False),
-        ("{ echo header; sh -c 'exit 1'; }", False),
-        ("/bin/false", False),
-        ("{ { echo header; sh -c 'kill -PIPE $$'; } 2>&1; }", False),
-        ("{ echo header; sh -c 'kill -PIPE $$'; }", False),
-        ("sh -c 'exec 2>&1; yes | head -1'", True),
+        "sh -c 'echo row; exit 1'",
+        "timeout 60 sh -c 'echo row; exit 1'",
+        "{ sh -c 'exit 1'; echo row; }",
+        "{ /bin/echo row; if /bin/false; then echo equal; fi; }",
+        "{ echo row; sh -c 'kill -PIPE $$'; }",
+        "sh -c 'exec 2>&1; yes row | head -1'",
     ],
 )
-def test_redirection_follows_the_status_of_a_program_that_only_inherits_it(run_scenario, command, is_complete):
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+def test_last_close_completes_a_redirection_whatever_the_exit_status(run_scenario, shell, command):
     @run_scenario
     def redirect_output(path, mounted):
-        run_shell(f'{command} > "$0"; exit $?', mounted)
-        assert read_version(path)[1] == is_complete
-
-
-NEEDS_EXIT_STATUS = pytest.mark.xfail(
-    not CAN_READ_EXIT_STATUS, reason="clients 5, before Linux 6.15", raises=AssertionError, strict=True
-)
-FAILED_ENDINGS = [
-    pytest.param(each, marks=NEEDS_EXIT_STATUS) for each in ("1 / 0", "sys.exit(3)", "raise KeyboardInterrupt")
-]
+        subprocess.run([shell, "-c", f'{command} > "$0"; exit $?', mounted], timeout=60)
+        assert read_version(path) == (b"row\n", True)
 
 
 @pytest.mark.parametrize("mode", ["w", "a"])
-@pytest.mark.parametrize("ending", [*FAILED_ENDINGS, "pass"])
-def test_exit_status_of_python_decides_whether_its_unclosed_output_is_complete(run_scenario, ending, mode):
-    program = f"import sys; file = open(sys.argv[1], {mode!r}); file.write('row'); {ending}"
+@pytest.mark.parametrize("ending", ["1 / 0", "sys.exit(3)", "os._exit(3)", "pass"])
+def test_exit_of_python_completes_its_unclosed_output(run_scenario, ending, mode):
+    program = f"import os, sys; file = open(sys.argv[1], {mode!r}); print('row', file=file, flush=True); {ending}"
 
     @run_scenario
     def run_program(path, mounted):
-        signal.signal(signal.SIGINT, signal.SIG_DFL)  # A shell's background command inherits SIG_IGN.
         subprocess.run([sys.executable, "-c", program, mounted], capture_output=True)
-        assert read_version(path) == (b"old" * (mode == "a") + b"row", ending == "pass")
+        assert read_version(path) == (b"old" * (mode == "a") + b"row\n", True)
 
 
-@pytest.mark.parametrize("ending", [pytest.param("1 / 0", marks=NEEDS_EXIT_STATUS), "pass"])
-def test_exit_status_of_python_in_a_job_decides_even_if_its_script_ignores_it(run_scenario, tmp_path, ending):
-    program = f'import sys; file = open(sys.argv[1], "w"); file.write("row"); {ending}'
-
-    @run_scenario
-    def run_job(path, _):
-        command = ["sh", "-c", f"{sys.executable} -c '{program}' $COSTAGE_MOUNT{path}.new {{file}}; true"]
-        state = costage.Client().submit(path, command, site="east", directory=tmp_path).wait(90).state
-        assert read_version(f"{path}.new") == (b"row", ending == "pass")
-        assert state == ("completed" if ending == "pass" else "failed")
-
-
-@pytest.mark.parametrize("script", ['"$1" > "$0"; exit $?', 'exec >> "$0"; flock 1; exit 1'])
-def test_failed_program_counts_as_neither_a_condition_nor_a_lock_holder(run_scenario, tmp_path, script):
-    (tmp_path / "test").write_text("#!/bin/sh\nseq 3; exit 1\n")
-    (tmp_path / "test").chmod(0o755)
-
+def test_child_does_not_complete_the_output_of_its_killed_opener(run_scenario):
     @run_scenario
     def run_script(path, mounted):
-        assert run_shell(script, f"{mounted}.new", tmp_path / "test").returncode == 1
-        assert not read_version(f"{path}.new")[1]
+        script = 'exec > "$0"; (while kill -0 $$; do sleep 0.05; done; printf half) & kill -9 $$'
+        run_shell(f"sh -c '{script}' \"$0\"", mounted)
+        assert read_version(path) == (b"half", False)
+
+
+@pytest.mark.parametrize("appender_mode", ["ab", "a+b"])
+@pytest.mark.parametrize("other_mode", ["wb", "ab"])
+def test_unsaved_append_hides_no_later_save(run_scenario, appender_mode, other_mode):
+    @run_scenario
+    def append_rows(path, mounted):
+        expected = b"old" * (other_mode == "ab") + b"new"
+        with mounted.open(appender_mode, buffering=0) as appender:
+            appender.write(b"1")
+            save_output(path, b"new", other_mode)
+            assert mounted.stat().st_size == len(expected) + 1
+            with mounted.open("r+b") as file:
+                assert file.read() == expected + b"1"
+            with mounted.open("a+b") as file:
+                file.write(b"2")
+            appender.write(b"3")
+        assert read_version(path) == (expected + b"123", True)
+
+
+def test_appends_keep_their_order_while_another_mount_is_appending(run_scenario, mounts):
+    @run_scenario
+    def append_rows(path, mounted):
+        with mounted.open("ab", buffering=0) as appender, open(f"{mounts[1]}{path}", "ab"):
+            appender.write(b"1")
+            run_shell('printf a >> "$0"', f"{mounts[1]}{path}")
+            with mounted.open("a+b") as file:
+                file.write(b"2")
+        assert read_version(path) == (b"olda12", True)
+
+
+def test_update_from_a_read_before_another_save_is_refused_after_a_lookup(run_scenario):
+    @run_scenario
+    def update_output(path, mounted):
+        with pytest.raises(OSError), mounted.open("a+b", buffering=0) as file:
+            file.write(b"1")
+            assert os.pread(file.fileno(), 9, 0) == b"old1"
+            save_output(path, b"new", "ab")
+            mounted.stat()
+            file.truncate(0)
+            file.write(b"derived")
+        assert read_version(path) == (b"oldnew", True)
+
+
+def test_refused_update_of_an_empty_output_leaves_the_other_version_complete(run_scenario):
+    @run_scenario
+    def update_output(path, mounted):
+        save_output(path, b"")
+        with pytest.raises(OSError), mounted.open("r+b") as file:
+            save_output(path, b"other", "ab")
+            file.write(b"own")
+        assert read_version(path) == (b"other", True)
+
+
+def test_empty_incomplete_output_can_be_locked_but_not_read(run_scenario):
+    @run_scenario
+    def use_output(path, mounted):
+        with costage.open(path, "wb") as file:
+            file.fsync()
+            with mounted.open("rb") as reader:
+                fcntl.flock(reader, fcntl.LOCK_EX)
+            assert run_shell('cat "$0"', mounted).returncode and run_shell('cp "$0" "$0.copy"', mounted).returncode
 
 
 @pytest.mark.parametrize(
@@ -471,3 +503,14 @@ def test_directory_disappears_as_soon_as_another_client_has_removed_its_last_fil
         assert mounted.parent.is_dir()
         client.remove_output(path)
         assert not mounted.parent.exists()
+
+
+def test_replacement_of_an_archive_file_has_a_later_modification_time(testbed, mounts):
+    def import_file(checksum):
+        entries = [ArchiveFile("/data/dated", 3, checksum)]
+        testbed.run_function("east", register_entries, testbed.config, entries, user="admin")
+        return testbed.run_function("east", os.path.getmtime, mounts[0] / "data/dated")
+
+    first_time = import_file("adler32:024d0127")
+    import_file("adler32:024d0128")
+    wait_until(lambda: testbed.run_function("east", os.path.getmtime, mounts[0] / "data/dated") > first_time, 30)

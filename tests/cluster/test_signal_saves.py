@@ -1,12 +1,12 @@
-"""A signal handler may use an output whose save it has interrupted."""
+"""A signal handler cannot use an output whose save it has interrupted, and an unclosed output is not lost."""
 
+import gc
 import gzip
 import io
-import os
 import signal
-import time
-from contextlib import suppress
-from types import SimpleNamespace
+import sys
+import warnings
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import fsspec
@@ -14,37 +14,8 @@ import pytest
 
 import costage
 from costage.client.session import Session
-from costage.client.write import output, upload
 from costage.protocol.upload_api import CommitUpload, OpenUpload
 from tests.cluster.test_mount_sharing import read_version, save_output
-
-
-def test_signal_handler_saves_its_last_record_during_an_fsync(testbed):
-    def save_in_handler():
-        def finish_output(*_):
-            with suppress(costage.UsageError):
-                file.write(b" last")
-                file.close()
-            raise SystemExit
-
-        def signal_first_commit(session, request, **options):
-            if isinstance(request, CommitUpload) and not commits:
-                commits.append(request)
-                os.kill(os.getpid(), signal.SIGTERM)
-            return original_call(session, request, **options)
-
-        original_call, commits = Session.call, []
-        signal.signal(signal.SIGTERM, finish_output)
-        file = costage.open("/outputs/demo/checkpoint", "wb")
-        file.write(b"first")
-        file.fsync()
-        with patch.object(Session, "call", signal_first_commit), suppress(SystemExit):
-            file.fsync()
-        file.abort()
-        return costage.open(file.name, allow_incomplete=True).read()
-
-    content = testbed.run_function("east", save_in_handler)
-    assert content == b"first last"
 
 
 def interrupt_request(request_type, handle_signal, *, is_after_reply=False):
@@ -65,95 +36,96 @@ def interrupt_request(request_type, handle_signal, *, is_after_reply=False):
 
 @pytest.mark.parametrize("request_type", [OpenUpload, CommitUpload])
 @pytest.mark.parametrize("is_after_reply", [False, True])
-def test_resumed_save_neither_undoes_nor_repeats_the_handlers(testbed, tmp_path, request_type, is_after_reply):
-    def save_twice(mode, interrupted_method, handler_method):
-        def save_record():
-            file.write(b"2")
-            getattr(file, handler_method)()
+@pytest.mark.parametrize("is_caught", [False, True])
+def test_handlers_call_during_a_save_raises_and_changes_nothing(
+    testbed, tmp_path, request_type, is_after_reply, is_caught
+):
+    def save_output_once(mode, method):
+        def use_file():
+            for call in (file.fsync, file.close, file.abort, file.truncate, file.flush, file.read, file.tell):
+                with pytest.raises(RuntimeError, match="signal handler"):
+                    call()
+            with pytest.raises(RuntimeError) if is_caught else nullcontext():
+                file.write(b"2")
 
-        path = f"/outputs/demo/{tmp_path.name}/{mode}-{interrupted_method}-{handler_method}"
+        path = f"/outputs/demo/{tmp_path.name}/{mode}-{method}"
         with costage.open(path, mode) as file:
             file.write(b"1")
             if mode == "ab":
                 save_output(path, b"0")
-            with interrupt_request(request_type, save_record, is_after_reply=is_after_reply):
-                getattr(file, interrupted_method)()
-            expected_content = b"012" if mode == "ab" else b"12"
-            assert read_version(path) == (expected_content, "close" in (interrupted_method, handler_method)), path
-        assert read_version(path) == (expected_content, True), path
+            with (
+                interrupt_request(request_type, use_file, is_after_reply=is_after_reply),
+                nullcontext() if is_caught else pytest.raises(RuntimeError),
+            ):
+                getattr(file, method)()
+        assert read_version(path) == (b"01" if mode == "ab" else b"1", True), path
 
     def run_cases():
         for mode in ("wb", "xb", "ab"):
-            for methods in (("fsync", "close"), ("close", "fsync"), ("close", "flush")):
-                save_twice(mode, *methods)
+            for method in ("fsync", "close"):
+                save_output_once(mode, method)
 
     testbed.run_function("east", run_cases)
-
-
-def test_close_raises_if_a_signal_handler_has_aborted_the_file(testbed):
-    def abort_in_handler():
-        file = costage.open("/outputs/demo/aborted", "wb")
-        with interrupt_request(OpenUpload, file.abort), pytest.raises(ValueError, match="closed file"):
-            file.close()
-        with pytest.raises(FileNotFoundError):
-            read_version(file.name)
-
-    testbed.run_function("east", abort_in_handler)
 
 
 TEXT_OPENERS = {
     "fsspec": lambda path: fsspec.open(f"costage://{path}", "w"),
     "filesystem": lambda path: fsspec.filesystem("costage").open(path, "w"),
     "wrapper": lambda path: io.TextIOWrapper(costage.open(path, "wb")),
+    "buffer": lambda path: io.TextIOWrapper(io.BufferedWriter(costage.open(path, "wb"))),
     "cache": lambda path: fsspec.open(f"simplecache::costage://{path}", "w"),
     "gzip": lambda path: fsspec.open(f"costage://{path}", "w", compression="gzip"),
 }
 
 
-def write_text_during_close(path, opener_name):
-    """Return whether the handler's write has succeeded, and the saved content."""
-
-    def write_record():
-        with suppress(ValueError):
-            written_lengths.append(file.write("2"))
-
-    written_lengths = []
-    with interrupt_request(OpenUpload, write_record), TEXT_OPENERS[opener_name](path) as file:
-        file.write("1")
-    content, is_complete = read_version(path)
-    assert is_complete
-    return bool(written_lengths), gzip.decompress(content) if opener_name == "gzip" else content
-
-
 @pytest.mark.parametrize("opener_name", TEXT_OPENERS)
-def test_handlers_text_write_during_close_is_saved_or_raises(testbed, opener_name):
-    result = testbed.run_function("east", write_text_during_close, f"/outputs/demo/text-{opener_name}", opener_name)
-    assert result == (True, b"12") or (opener_name in ("cache", "gzip") and result == (False, b"1"))
+def test_handlers_text_write_during_close_raises(testbed, opener_name):
+    def write_text():
+        def write_record():
+            with pytest.raises(RuntimeError, match="signal handler") as raised:
+                file.write("2")
+            errors.append(raised.value)
+
+        errors, path = [], f"/outputs/demo/text-{opener_name}"
+        gc.freeze()
+        with interrupt_request(OpenUpload, write_record), TEXT_OPENERS[opener_name](path) as file:
+            file.write("1")
+        content, is_complete = read_version(path)
+        return len(errors), gzip.decompress(content) if opener_name == "gzip" else content, is_complete
+
+    assert testbed.run_function("east", write_text) == (1, b"1", True)
 
 
-@pytest.mark.parametrize("method", ["close", "fsync"])
-def test_timeout_covers_all_restarts_of_a_save(testbed, method):
-    def save_with_periodic_handler():
-        def write_record(*_):
-            file.write(b"x")
-            clock.now += 400
+@pytest.mark.parametrize("ending", ["pass", "del file", "1 / 0"])
+@pytest.mark.parametrize(
+    "opener",
+    [
+        "costage.open(path, 'wb'); file.write(b'rows')",
+        "fsspec.filesystem('costage').open(path, 'w'); file.write('rows')",
+        "fsspec.url_to_fs('simplecache::costage://')[0].open(path, 'wb'); file.write(b'rows')",
+    ],
+    ids=["binary", "text", "cache"],
+)
+def test_warning_names_the_content_of_an_output_that_is_never_closed(testbed, tmp_path, opener, ending):
+    path = f"/outputs/demo/{tmp_path.name}"
+    command = [sys.executable, "-c", f"import costage, fsspec; path = {path!r}; file = {opener}; {ending}"]
+    result = testbed.run_command("east", command, cwd=tmp_path, env={"TMPDIR": str(tmp_path)}, timeout=60)
+    (kept_path,) = tmp_path.glob("costage-unsaved-*")
+    assert f"so it was not saved; its content is in {kept_path}" in result.stderr
+    assert kept_path.read_bytes() == b"rows"
+    with pytest.raises(FileNotFoundError):
+        testbed.run_function("east", read_version, path)
 
-        def call(session, request, **options):
-            if isinstance(request, OpenUpload) and file.tell() < 5:
-                signal.raise_signal(signal.SIGALRM)
-            return original_call(session, request, **options)
 
-        original_call, clock = Session.call, SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=time.sleep)
-        signal.signal(signal.SIGALRM, write_record)
-        file = costage.open(f"/outputs/demo/periodic-{method}", "wb", timeout=1000)
-        with (
-            patch.object(Session, "call", call),
-            patch.object(upload, "time", clock),
-            patch.object(output, "time", clock, create=True),
-            pytest.raises(costage.CostageTimeoutError),
-        ):
-            getattr(file, method)()
-        file.close()
-        return read_version(file.name)
+def test_refused_save_raises_and_does_not_warn(testbed):
+    def save_twice():
+        with pytest.raises(FileExistsError), costage.open(path, "xb") as file:
+            file.write(b"second")
+            save_output(path, b"first")
+        with warnings.catch_warnings(record=True) as records:
+            warnings.simplefilter("always")
+            file.__del__()
+        return records
 
-    assert testbed.run_function("east", save_with_periodic_handler) == (b"xxx", True)
+    path = "/outputs/demo/refused"
+    assert testbed.run_function("east", save_twice) == []

@@ -2,7 +2,6 @@
 
 import contextlib
 import glob
-import os
 import subprocess
 import sys
 import urllib.error
@@ -213,7 +212,7 @@ def test_task_that_overwrites_another_tasks_output_fails(testbed, tmp_path, comm
         """
         status = submit_command(script, tmp_path).wait(TIMEOUT)
         assert status.state == "failed"
-        assert costage.open(f"/outputs/demo/{status.id}/result").read() == b"0\n"
+        assert costage.open(f"/outputs/demo/{status.id}/result", allow_incomplete=True).read() == b"0\n"
 
     testbed.run_function("east", run_job)
 
@@ -226,7 +225,7 @@ def test_task_cannot_overwrite_an_output_after_it_appends_to_it(testbed, tmp_pat
         """
         status = submit_command(script, tmp_path, workers=1, files_per_task=1).wait(TIMEOUT)
         assert status.state == "failed"
-        assert costage.open(f"/outputs/demo/{status.id}/rows").read() == b"0\n1\n"
+        assert costage.open(f"/outputs/demo/{status.id}/rows", allow_incomplete=True).read() == b"0\n1\n"
 
     testbed.run_function("east", run_job)
 
@@ -316,7 +315,7 @@ def test_lock_on_an_output_excludes_the_other_tasks_of_the_mount(testbed, tmp_pa
         script = f"{sys.executable} update.py $shared {{index}} {function} {lock_name} {{files}}"
         status = submit_command(script, tmp_path).wait(TIMEOUT)
         assert status.state == "completed", status.reason
-        assert costage.open(f"/outputs/demo/{status.id}/rows").read() == b"0\n1\n"
+        assert costage.open(f"/outputs/demo/{status.id}/rows", allow_incomplete=True).read() == b"0\n1\n"
 
     testbed.run_function("east", run_job)
 
@@ -349,8 +348,7 @@ def test_update_of_an_empty_output_does_not_undo_a_concurrent_save(testbed, moun
                 other_file.write(b"other")
             file.truncate(0)
             file.write(b"own")
-        # An empty output that is reopened stays incomplete if that writer fails.
-        assert costage.open(path, allow_incomplete=True).read() == b"other"
+        assert costage.open(path).read() == b"other"
         with contextlib.suppress(OSError), open(f"{mount}{path}.new", "a+b") as file:
             assert file.read() == b""
             save_output(f"{path}.new", b"other")
@@ -366,7 +364,7 @@ def test_task_that_renames_another_tasks_output_fails(testbed, tmp_path):
         script = ": {files}; cd $COSTAGE_MOUNT$COSTAGE_OUTPUT_DIRECTORY; echo a > a; [ {index} = 0 ] || mv ../0/a b"
         status = submit_command(script, tmp_path, workers=1, files_per_task=1).wait(TIMEOUT)
         assert status.state == "failed"
-        assert costage.open(f"/outputs/demo/{status.id}/0/a").read() == b"a\n"
+        assert costage.open(f"/outputs/demo/{status.id}/0/a", allow_incomplete=True).read() == b"a\n"
 
     testbed.run_function("east", run_job)
 
@@ -381,7 +379,7 @@ def test_output_that_links_to_a_scratch_file_is_saved_before_the_next_task(testb
     testbed.run_function("east", run_job)
 
 
-def test_glob_on_the_mount_fails_instead_of_skipping_an_unfinished_job(testbed, mount, tmp_path):
+def test_glob_on_the_mount_fails_instead_of_skipping_an_unfinished_task(testbed, mount, tmp_path):
     def run_jobs():
         script = "echo {index} > part-{index}.txt; "
         jobs = [submit_command(script + ending, tmp_path, output="*.txt") for ending in ("true", "exit {index}")]
@@ -391,19 +389,10 @@ def test_glob_on_the_mount_fails_instead_of_skipping_an_unfinished_job(testbed, 
             assert subprocess.run([shell, "-c", f"cat {pattern}"], capture_output=True).returncode
         with pytest.raises(OSError):
             [Path(path).read_bytes() for path in glob.glob(pattern)]
-        root = f"{mount}/outputs/demo/{jobs[1].id}"
-        save_output(f"/outputs/demo/{jobs[0].id}/0/count")
-        assert subprocess.run(f"cat {mount}/outputs/demo/*/*/count", shell=True, capture_output=True).returncode
-        assert Path(root, "0/part-0.txt").read_text() == "0\n"
-        # These globs match only the invented names.
-        for command in (f"rm {root}/*.*/part-0.txt", f"rm -r {root}/*.*", f"mv {root}/*.* {root}-moved"):
-            assert subprocess.run(command, shell=True, capture_output=True).returncode
-            assert Path(root, "0/part-0.txt").exists()
-        save_output(f"/outputs/demo/{jobs[1].id}/0.unfinished", b"real")
-        wait_until(Path(root, "0.unfinished").is_file)
-        assert Path(root, "0.unfinished").read_bytes() == b"real"
-        subprocess.run(f"rm -r {root}", shell=True, check=True)
-        assert not Path(root, "0/part-0.txt").exists()
+        merge_script = f": {{files}}; cat $COSTAGE_MOUNT/outputs/demo/{jobs[1].id}/*/*.txt || true"
+        assert submit_command(merge_script, tmp_path, workers=1).wait(TIMEOUT).reason_code == "read_error"
+        subprocess.run(["rm", "-r", f"{mount}/outputs/demo/{jobs[1].id}"], check=True)
+        assert sorted(Path(path).read_text() for path in glob.glob(pattern)) == ["0\n", "1\n"]
 
     testbed.run_function("east", run_jobs)
 
@@ -412,7 +401,10 @@ def test_search_of_the_users_directory_on_the_mount_finds_no_earlier_attempt(tes
     testbed.run_function("east", save_output, "/outputs/demo/earlier-attempts/1/0/0/superseded")
     with pytest.raises(OSError):
         [Path(path).read_bytes() for path in glob.glob(f"{mount}/outputs/demo/**/superseded", recursive=True)]
-    assert Path(f"{mount}/outputs/demo/earlier-attempts/1/0/0/superseded").read_bytes() == b"data"
+    assert (
+        testbed.run_function("east", lambda: costage.open("/outputs/demo/earlier-attempts/1/0/0/superseded").read())
+        == b"data"
+    )
 
 
 def test_job_never_gets_a_directory_that_has_other_files(testbed, tmp_path):
@@ -652,42 +644,16 @@ def test_precondition_without_an_etag_permits_no_overwrite_of_another_tasks_outp
         script = f"{send_put} PUT /outputs/demo/$COSTAGE_JOB_ID/result $COSTAGE_TASK_INDEX"
         status = submit_command(script, tmp_path, workers=1, files_per_task=1).wait(TIMEOUT)
         assert (status.state, status.reason_code) == ("failed", "output_failed")
-        assert costage.open(f"/outputs/demo/{status.id}/result").read() == b"0\n"
+        assert costage.open(f"/outputs/demo/{status.id}/result", allow_incomplete=True).read() == b"0\n"
 
     testbed.run_function("east", run_job)
 
 
-@pytest.mark.parametrize("pattern", ["skim-*.csv.gz", "skims/*", "tables/*/a"])
-def test_outputs_of_an_unfinished_job_outside_its_directory_are_no_selection(testbed, tmp_path, mount, pattern):
-    path = f"/outputs/demo/{pattern}"
-
-    def count_selections():
-        scripts = [f"costage cat '{path}'", f"costage submit --dry-run '{path}' -- true", f"cat {mount}{path}"]
-        return sum(not subprocess.run(script, shell=True, capture_output=True).returncode for script in scripts)
-
+def test_outputs_of_an_unfinished_job_outside_its_directory_are_visible_at_once(testbed, tmp_path, mount):
     def run_job():
-        script = f"test {{index}} = 0 -o -e repaired; echo | costage put - {path.replace('*', '{index}')}"
-        job = submit_command(script, tmp_path, workers=1, files_per_task=1)
-        assert job.wait(TIMEOUT).completed_task_count == 1
-        assert count_selections() == 0 and Path(f"{mount}{path}".replace("*", "0")).read_bytes() == b"\n"
-        assert costage.Client().list_complete_directory("/outputs/demo") and os.listdir(mount / "outputs/demo")
-        (tmp_path / "repaired").touch()
-        assert (job.retry().wait(TIMEOUT).state, count_selections()) == ("completed", 3)
+        script = "test {index} = 0; echo row | costage put - /outputs/demo/skims/{index}"
+        assert submit_command(script, tmp_path, workers=1, files_per_task=1).wait(TIMEOUT).completed_task_count == 1
+        for script in ("costage cat '/outputs/demo/skims/*'", f"cat {mount}/outputs/demo/skims/*"):
+            assert subprocess.check_output(script, shell=True) == b"row\n"
 
     testbed.run_function("east", run_job)
-
-
-def test_job_lists_the_directory_of_a_failed_jobs_log_that_it_has_appended_to(testbed, tmp_path, mount):
-    def run_jobs():
-        script = ": {files}; directory=$COSTAGE_MOUNT/outputs/demo/shared-log; mkdir -p $directory; cd $directory; "
-        script += "echo started >> run.log; "
-        assert submit_command(script + "false", tmp_path, workers=1).wait(TIMEOUT).reason_code == "worker_failed"
-        listing = f"{sys.executable} -I -c 'import os; os.listdir()'; echo ended >> run.log"
-        status = submit_command(script + listing, tmp_path, workers=1).wait(TIMEOUT)
-        assert status.state == "completed", status.reason
-        status = submit_command(script + "cat *.log", tmp_path, workers=1).wait(TIMEOUT)
-        assert status.state == "failed" and "shared-log is incomplete" in status.reason
-        with pytest.raises(OSError):
-            os.listdir(mount / "outputs/demo/shared-log")
-
-    testbed.run_function("east", run_jobs)

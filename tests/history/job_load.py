@@ -135,6 +135,8 @@ class JobLoad:
                     self._download_result(dataset, status)
                     if status.state == "completed":
                         self._read_standard_output(dataset, job)
+                    else:
+                        self._select_result_by_names(dataset, status)
                     if status.state not in ("failed", "revoked") or status.attempt >= MAX_RETRY_COUNT:
                         return
                     self._recorder.record_event("job_retry", job=job_id, attempt=status.attempt)
@@ -146,6 +148,16 @@ class JobLoad:
             run_costage("get", "--recursive", f"{OUTPUT_DIRECTORY}/{status.id}", f"{directory}/copy")
             paths = Path(directory).rglob(f"{DIGESTS_PREFIX}*")
             result["lines"] = [line for path in paths for line in path.read_text().splitlines()]
+
+    def _select_result_by_names(self, dataset, status):
+        """Do what `ls -r --paths-only` and `--files-from` do. An accepted dataset must be the whole result."""
+        operation = self._recorder.record_operation("job_result", job=status.id, dataset=dataset, state=status.state)
+        with operation as result:
+            entries = self._client.list_directory(f"{OUTPUT_DIRECTORY}/{status.id}", recursive=True)
+            paths = [entry.path for entry in entries] or [f"{OUTPUT_DIRECTORY}/{status.id}"]
+            self._client.stage(paths, dry_run=True)
+            contents = (self._client.open(path, allow_incomplete=True).read() for path in paths)
+            result["lines"] = [line for content in contents for line in content.decode().splitlines()]
 
     def _read_standard_output(self, dataset, job):
         with self._recorder.record_operation("job_stdout", job=job.id, dataset=dataset, state="completed") as result:

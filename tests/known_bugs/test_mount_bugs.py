@@ -7,7 +7,6 @@ import sys
 
 import pytest
 
-import costage
 from tests.known_bugs.support import (
     TIMEOUT,
     archive_dataset,
@@ -15,7 +14,6 @@ from tests.known_bugs.support import (
     mark_known_bug,
     read_output,
     run_script,
-    save_output,
 )
 from tests.programs import require_programs, run_mount_pair
 
@@ -27,49 +25,6 @@ def mounts(testbed):
     archive_dataset(testbed)
     with run_mount_pair(testbed) as process_ids:
         yield list(process_ids)
-
-
-def run_job_pair(testbed, directory, failing_script):
-    """Return a glob component that matches a completed job with `count.txt`, and a job that ran `failing_script`."""
-    completed = run_script(testbed, "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/count.txt", directory)
-    failed = run_script(testbed, f"{failing_script}; exit 1", directory)
-    assert (completed.state, failed.state) == ("completed", "failed")
-    return f"[{completed.id}{failed.id}]"
-
-
-@mark_known_bug("clients 5")
-def test_failed_python_program_leaves_its_open_output_incomplete(testbed, mounts, tmp_path):
-    path = f"/outputs/demo/{tmp_path.name}"
-    program = "import sys\ndef main(): file = open(sys.argv[1], 'w'); file.write('row 1'); sys.exit(3)\nmain()"
-    assert testbed.run_command("east", [sys.executable, "-c", program, f"{mounts[0]}{path}"]).returncode
-    content, is_complete = read_output(testbed, path)
-    check_promise(not is_complete, f"the partial content {content!r} is complete")
-
-
-@mark_known_bug("T17-4")
-def test_redirection_of_a_failed_cat_stays_incomplete(testbed, mounts, tmp_path):
-    path = f"/outputs/demo/{tmp_path.name}"
-    (tmp_path / "first").write_text("row 1")
-    script = f"cat {tmp_path}/first {tmp_path}/missing > {mounts[0]}{path}"
-    assert testbed.run_command("east", ["bash", "-c", script]).returncode
-    content, is_complete = read_output(testbed, path)
-    check_promise(not is_complete, f"the partial content {content!r} is complete")
-
-
-@mark_known_bug("T17-7")
-def test_open_for_update_sees_a_replacement_of_a_file_with_an_unsaved_append(testbed, mounts, tmp_path):
-    def read_replaced_file():
-        with open(f"{mounts[0]}{path}", "ab", buffering=0) as appender:
-            appender.write(b" row")
-            with costage.open(path, "wb") as file:
-                file.write(b"new")
-            with open(appender.name, "r+b") as file:
-                return file.read()
-
-    path = f"/outputs/demo/{tmp_path.name}"
-    save_output(testbed, path, b"old")
-    content = testbed.run_function("east", read_replaced_file)
-    check_promise(content.startswith(b"new"), f"read the superseded content {content!r}")
 
 
 @mark_known_bug("R19-1")
@@ -87,14 +42,6 @@ def test_later_rename_of_an_open_appended_file_replaces_an_earlier_one(testbed, 
     content, _ = read_output(testbed, path)
     assert content in (b"0", b"1")
     check_promise(content == b"1", "the close of the file that was renamed last has failed")
-
-
-@mark_known_bug("clients 11")
-def test_shell_wildcard_does_not_skip_a_failed_job(testbed, mounts, tmp_path):
-    job_pattern = run_job_pair(testbed, tmp_path, "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/log.txt")
-    script = f"cat $(ls {mounts[0]}/outputs/demo/{job_pattern}/?/count*.txt)"
-    result = testbed.run_command("east", ["sh", "-c", script], timeout=TIMEOUT)
-    check_promise(result.returncode, f"cat exits with 0 and prints {result.stdout!r} for two jobs")
 
 
 def run_in_new_directory(testbed, mount, name, script):
@@ -136,7 +83,6 @@ def test_read_only_sqlite_connection_sees_committed_rows(testbed, mounts, tmp_pa
     check_promise(result.stdout.split() == ["0", "1", "2"], f"the row counts are {result.stdout.split()}")
 
 
-@mark_known_bug("R1-3")
 def test_redirection_that_ends_with_a_false_condition_is_complete(testbed, mounts, tmp_path):
     script = "{ /bin/echo row; if sh -c 'exit 1'; then echo equal; fi; } > out; echo finished"
     assert run_in_new_directory(testbed, mounts[0], tmp_path.name, script).returncode == 0
@@ -165,7 +111,6 @@ def test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it(testb
     check_promise(testbed.run_function("east", count_holders) == 1, "both mounts hold the lock")
 
 
-@mark_known_bug("T11-6")
 def test_redirection_is_complete_after_its_program_has_terminated_a_worker(testbed, mounts, tmp_path):
     (tmp_path / "pool.py").write_text("""if True:
         import multiprocessing, time
@@ -179,7 +124,6 @@ def test_redirection_is_complete_after_its_program_has_terminated_a_worker(testb
     check_promise(read_output(testbed, f"/outputs/demo/{tmp_path.name}/out")[1], "the output is incomplete")
 
 
-@mark_known_bug("R6-10")
 def test_lock_file_of_a_failed_truncating_shell_can_be_opened_for_appending(testbed, mounts, tmp_path):
     script = "(flock 9; exit 1) 9> lock || echo failed; (flock 9) 9>> lock"
     result = run_in_new_directory(testbed, mounts[0], tmp_path.name, script)
@@ -187,7 +131,6 @@ def test_lock_file_of_a_failed_truncating_shell_can_be_opened_for_appending(test
     check_promise(result.returncode == 0, result.stderr)
 
 
-@mark_known_bug("clients 10")
 def test_wildcard_removes_the_files_of_a_failed_job(testbed, mounts, tmp_path):
     job = run_script(testbed, "echo 1 | costage put - $COSTAGE_OUTPUT_DIRECTORY/log.txt; exit 1", tmp_path)
     result = run_in_new_directory(testbed, mounts[0], job.id, "test -e 0/log.txt; echo found; rm -r *")
@@ -195,17 +138,6 @@ def test_wildcard_removes_the_files_of_a_failed_job(testbed, mounts, tmp_path):
     check_promise(result.returncode == 0, result.stderr)
 
 
-@mark_known_bug("R10-2")
-def test_refused_contender_does_not_complete_the_result_of_a_failed_lock_holder(testbed, mounts, tmp_path):
-    path = f"/outputs/demo/{tmp_path.name}/rows"
-    save_output(testbed, f"{path}.sibling", b"")
-    script = f"(flock 9; flock -n {mounts[1]}{path} true || echo refused; exit 1) 9>> rows"
-    result = run_in_new_directory(testbed, mounts[0], tmp_path.name, script)
-    assert result.stdout == "refused\n", result.stderr
-    check_promise(not read_output(testbed, path)[1], "the empty output is complete")
-
-
-@mark_known_bug("R6-10")
 def test_lock_file_with_any_name_can_be_opened_after_its_creator_has_failed(testbed, mounts, tmp_path):
     script = "(flock 9; exit 5) 9>> appended; echo failed; (flock 9; echo locked) 9>> appended"
     result = run_in_new_directory(testbed, mounts[0], tmp_path.name, f"set +e; {script}")

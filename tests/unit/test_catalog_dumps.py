@@ -22,8 +22,8 @@ def split_lines(text):
     return iter(text.splitlines(keepends=True))
 
 
-def parse_dump(text, **options):
-    unit, rows = read_rows(split_lines(text))
+def parse_dump(text, column_names=(), **options):
+    unit, rows = read_rows(split_lines(text), column_names)
     return list(SortedFiles(convert_rows(unit, rows, DumpOptions(**options)), unit))
 
 
@@ -159,3 +159,34 @@ def test_namespace_that_is_cut_anywhere_gives_no_wrong_path(text):
 def test_namespace_with_a_second_column_order_is_refused():
     with pytest.raises(UsageError, match=r"line 3: .* header with other columns"):
         DiskPaths(split_lines("diskId,path,link\n1,/a,/b\ndiskId,link,path\n2,/c,/d\n"))
+
+
+@pytest.mark.parametrize(
+    "comment",
+    [
+        "# cols path,adler32,size",
+        "# Spalten path adler32 size",
+        "#order=path;adler32;size",
+        "# next: lfn, adler, bytes",
+    ],
+)
+def test_comment_that_may_be_another_header_is_refused(comment):
+    with pytest.raises(UsageError, match=r"line 3: .*--columns"):
+        parse_dump(f"path,size,adler32\n/a,3,1\n{comment}\n/b,1,3\n")
+
+
+@pytest.mark.parametrize("header", ["", "LFN|Bytes|owner|Adler\n"])
+def test_explicit_columns_need_no_header_and_ignore_comments(header):
+    text = f"{header}/a|3|x|1\n# sorted by size, path, checksum\n/b|3|y|1\n"
+    assert parse_dump(text, ["path", "size", "-", "adler32"]) == [
+        ArchiveFile(path, 3, "adler32:00000001") for path in ("/a", "/b")
+    ]
+
+
+@pytest.mark.parametrize(
+    ("column_names", "message"),
+    [(["path", "size"], "invalid --columns"), (["path", "adler32", "size"], "line 1: .*other columns")],
+)
+def test_explicit_columns_must_be_complete_and_agree_with_a_header(column_names, message):
+    with pytest.raises(UsageError, match=message):
+        parse_dump("path,size,adler32\n/a,3,1\n", column_names)

@@ -12,7 +12,7 @@ from costage.client.write.output import OutputFile
 
 
 def create_uploader():
-    return Mock(is_append_only=False, **dict.fromkeys(_SHARED_ATTRIBUTES))
+    return Mock(path="/outputs/demo/a", is_append_only=False, **dict.fromkeys(_SHARED_ATTRIBUTES))
 
 
 @contextlib.contextmanager

@@ -3,11 +3,11 @@
 from costage.protocol.user_api import Entry
 
 _DEFAULT_MODIFICATION_TIME = 946684800.0
-"""2000-01-01. The catalog has no times, synchronization tools need a constant one, and tar warns about 0."""
+"""2000-01-01, for entries without a time. Synchronization tools need a constant one, and tar warns about 0."""
 
 
 def get_modification_time(entry: Entry) -> float:
-    return entry.saved_at or _DEFAULT_MODIFICATION_TIME
+    return entry.saved_at or entry.imported_at or _DEFAULT_MODIFICATION_TIME
 
 
 def get_change_time(entry: Entry) -> float:
@@ -17,4 +17,8 @@ def get_change_time(entry: Entry) -> float:
 
 def get_version(entry: Entry) -> str:
     """Return a value that changes whenever the content at the entry's path does."""
-    return "directory" if entry.is_directory else f"{entry.checksum}-{entry.size}-{get_modification_time(entry)}"
+    return (
+        "directory"
+        if entry.is_directory
+        else f"{entry.checksum}-{entry.size}-{entry.saved_at or _DEFAULT_MODIFICATION_TIME}"
+    )

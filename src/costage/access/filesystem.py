@@ -25,7 +25,14 @@ from costage.access.fsspec_caches import refuse_interrupted_commit
 from costage.access.fsspec_wrappers import wrap_codecs
 from costage.access.uproot_sources import install_source_hooks
 from costage.client.client import Client
-from costage.client.copying import Copy, copy_file, describe_incomplete_output, download_file, request_recalls
+from costage.client.copying import (
+    Copy,
+    copy_file,
+    describe_incomplete_output,
+    download_file,
+    remove_temporary_files,
+    request_recalls,
+)
 from costage.client.reservation_monitor import refuse_read
 from costage.client.transfers import (
     DOWNLOAD_CANCEL_TIMEOUT,
@@ -250,7 +257,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             search.entries.update((entry.path, entry) for entry in entries)
         else:
             entries = list(self._client.list_directory(path))
-            self._client.check_listing(path, entries)
+            self._client.check_selection(path, entries)
         return [_convert_entry(entry) if detail else entry.path for entry in entries]
 
     # The inherited `exists` and `isfile` report a file as missing after any error, such as an expired token.
@@ -358,9 +365,6 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         search = _GlobSearch(pattern, {} if listed_entries is None else listed_entries)
         matches = super().glob(search.pattern + "/" * path.endswith("/"), maxdepth, search=search, **options)
         results = [(each, each.partial_result) for each in search.entries.values() if each.partial_result]
-        outside_entries = {each.path: each for each, result in results if result.is_outside_job_directory}
-        self._client.check_selection(prefix, filter(None, map(outside_entries.get, matches)))
-        results = [(each, result) for each, result in results if not result.is_outside_job_directory]
         # fsspec also searches directories that cannot match.
         job_entries = [each for each, result in results if result.job_id]
         self._client.check_selection(
@@ -417,6 +421,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             pairs=pairs,
         )
         self._request_recalls([path for path, _ in pairs])
+        remove_temporary_files(local_path for _, local_path in pairs)
         download_path = partial(self.get_file, allow_incomplete=allow_incomplete, **options)
         _transfer_files(download_path, pairs, callback, DOWNLOAD_CANCEL_TIMEOUT)
 
@@ -475,12 +480,15 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return
         entry = self._client.stat(self._strip_protocol(rpath))
         allow_incomplete = options.pop("allow_incomplete", False) or self._client.session.allow_incomplete
+        is_part_of_get = "on_progress" in options
         on_progress = options.pop("on_progress", callback.relative_update)
         if allow_incomplete and not entry.is_complete:
             warnings.warn(describe_incomplete_output(entry.path), RuntimeWarning, stacklevel=2)
         if lpath is None or isfilelike(lpath) or "outfile" in options or entry.is_directory:
             super().get_file(rpath, lpath, callback, **options)
             return
+        if not is_part_of_get:
+            remove_temporary_files([lpath])
         callback.set_size(entry.size)
         copy = Copy(entry, Path(lpath))
         download_file(self._client, copy, on_progress, allow_incomplete=allow_incomplete, timeout=self._wait_timeout)

@@ -13,9 +13,13 @@ from fsspec import AbstractFileSystem
 from fsspec.core import OpenFiles
 from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
 
-from costage.client.write.close_context import find_calling_frame, find_unwinding_error
-from costage.client.write.output import OutputFile
-from costage.client.write.text_wrappers import disable_text_buffering
+from costage.client.write.close_context import (
+    find_calling_frame,
+    find_unwinding_error,
+    get_thread_key,
+    refuse_call_during_save,
+)
+from costage.client.write.output import OutputFile, flush_wrapper
 
 _CHUNK_SIZE = 1 << 20
 _INCOMPLETE_DIRECTORY = "costage-allow-incomplete"
@@ -39,7 +43,8 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
     """A writable file of `simplecache::` or `filecache::`. It has a local name, and saves through an `OutputFile`."""
 
     output: OutputFile
-    _may_be_wrapped = False
+    _is_closed = False
+    _saving_thread_key: tuple[int, int] | None = None
 
     def __init__(self, fs: AbstractFileSystem, path: str, fn: str, mode: str = "wb", **options: Any) -> None:
         binary_mode = mode.replace("t", "").replace("b", "") + "b"
@@ -51,14 +56,25 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
         local_path = self._cache_path.with_name(secrets.token_hex(8) + "".join(self._cache_path.suffixes))
         with open(local_path, "xb") as local_file:
             output.seek(0)
-            # An append does not read the output, which would count as the use of a checkpoint.
+            # An append does not read the output, which would turn it into an update.
             shutil.copyfileobj(output if "+" in mode else output._spool, local_file)
         super().__init__(fs, path, str(local_path), mode.replace("x", "w"), **options)
         self.output, self._local_path = output, local_path
 
-    def writable(self) -> bool:
-        self._may_be_wrapped = True
-        return bool(self.fh.writable())
+    @property
+    def closed(self) -> bool:
+        """As in `OutputFile`."""
+        if self._saving_thread_key:
+            refuse_call_during_save(self.output.name, self._saving_thread_key)
+        return self._is_closed
+
+    @closed.setter
+    def closed(self, is_closed: bool) -> None:
+        self._is_closed = is_closed
+
+    def write(self, data: Any) -> int:
+        refuse_call_during_save(self.output.name, self._saving_thread_key)
+        return int(self.fh.write(data))
 
     def close(self) -> None:
         """As with an `OutputFile`, a failed call may be repeated."""
@@ -66,14 +82,13 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
             return
         is_saved = False
         try:
+            self._saving_thread_key = get_thread_key()
             if self.output.check_close_context() and not self.output.closed:
-                if self._may_be_wrapped and not self.fh.closed:
-                    disable_text_buffering(self)
                 self._copy_changes()
                 self.output.close()
                 is_saved = True
         finally:
-            self.closed: bool = self.output.closed
+            self._is_closed, self._saving_thread_key = self.output.closed, None
             # An append may have been merged with another writer's version.
             if is_saved and "a" not in self.mode and os.getpid() == self._process_id:
                 self.fn: str = str(self._local_path.replace(self._cache_path))
@@ -111,7 +126,11 @@ class CachedOutput(LocalTempFile):  # type: ignore[misc]
 
     def _dealloc_warn(self, source: object) -> None:
         if "output" in vars(self) and not self.closed:
-            self.output._dealloc_warn(source)
+            flush_wrapper(source)
+            # At the interpreter's exit, fsspec has already removed a temporary cache directory.
+            has_content = os.getpid() == self._process_id and not self.fh.closed
+            content_path = f"/proc/self/fd/{self.fh.fileno()}" if has_content else None
+            self.output._discard_with_warning("was not closed", content_path)
             self._discard_local_file()
 
     def __reduce__(self) -> Any:

@@ -13,24 +13,29 @@ from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.zip import ZipFileSystem
 
 from costage.access.fsspec_caches import CachedOutput, get_output
-from costage.client.write.close_context import find_calling_frame
-from costage.client.write.output import OutputFile
-from costage.client.write.text_wrappers import disable_text_buffering
+from costage.client.write.close_context import find_calling_frame, get_thread_key, refuse_call_during_save
+from costage.client.write.output import OutputFile, flush_wrapper
 
 
 class _CompressedOutput(io.BufferedIOBase):
     """fsspec's compressors do not close the file that they wrap, and only its `close` saves an output."""
 
-    _may_be_wrapped = False
+    _saving_thread_key: tuple[int, int] | None = None
 
     def __init__(self, file: OutputFile | CachedOutput, compressor: Any, close_file: Callable[[], None]) -> None:
         self._file, self._compressor, self._close_file, self.name = file, compressor, close_file, file.name
 
+    @property
+    def closed(self) -> bool:
+        """As in `OutputFile`."""
+        refuse_call_during_save(self.name, self._saving_thread_key)
+        return super().closed
+
     def writable(self) -> bool:
-        self._may_be_wrapped = True
         return True
 
     def write(self, data: Any) -> int:
+        refuse_call_during_save(self.name, self._saving_thread_key)
         return int(self._compressor.write(data))
 
     def seekable(self) -> bool:
@@ -43,15 +48,20 @@ class _CompressedOutput(io.BufferedIOBase):
         return int(self._compressor.tell())
 
     def close(self) -> None:
-        if self._may_be_wrapped and not self.closed:
-            disable_text_buffering(self)
-        self._compressor.close()
-        self._close_file()
-        super().close()
+        refuse_call_during_save(self.name, self._saving_thread_key)
+        try:
+            self._saving_thread_key = get_thread_key()
+            self._compressor.close()
+            self._close_file()
+            super().close()
+        finally:
+            self._saving_thread_key = None
 
     def _dealloc_warn(self, source: object) -> None:
         if self.closed:
             return
+        for wrapper in (source, self._compressor):
+            flush_wrapper(wrapper)
         self._file._dealloc_warn(source)
         with contextlib.suppress(ValueError):  # The discarded file refuses the compressor's last bytes.
             self._compressor.close()

@@ -108,7 +108,6 @@ class LookupService:
         await self._synchronize_state(any(map(is_output_path, paths)))
         for path in filter(is_output_path, paths):
             self._namespace.pending_names.check_path(path)
-            self._namespace.require_exit_status(self._namespace.get_output(path))
         return read()
 
     async def _add_shared_paths(self, identity: Identity, paths: list[str]) -> Identity:
@@ -143,7 +142,7 @@ class LookupService:
         path, id_pattern = posixpath.split(normalize_path(f"{request.path}/{request.id_pattern}"))
         await self._synchronize_state(True)
         identity = self._state.add_shared_paths(identity)
-        return self._namespace.list_unfinished_results(path, id_pattern, identity, request.before_job_id)
+        return self._namespace.list_unfinished_results(path, id_pattern, identity)
 
     async def list_directory(self, identity: Identity, request: ListDirectory) -> Listing:
         path = normalize_path(request.path)
@@ -313,6 +312,7 @@ class LookupService:
             is_complete=not output or output.is_complete or output.file_id != file.file_id,
             is_reserved=is_reserved,
             is_provisional=usable[:1] != replicas[:1],
+            partial_result=self._namespace.find_partial_result(output) if output and not is_reserved else None,
         )
         # A job's inputs cannot be replaced or removed.
         if is_output_path(file.path) and not is_reserved:

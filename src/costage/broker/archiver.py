@@ -10,10 +10,13 @@ from msgspec.structs import replace
 
 from costage.broker.core_runner import CoreRunner
 from costage.model.errors import UnavailableError
+from costage.model.jobs import JobState
+from costage.model.paths import get_job_output_directory
 from costage.model.records import Output
 from costage.model.segments import JOB_HISTORY_RETENTION, Archival, Segment, SegmentKind
 from costage.model.state import Change, ClusterState
 from costage.store.catalog import Catalog
+from costage.store.namespace import Namespace
 
 JOBS_PER_SEGMENT = 500
 OUTPUTS_PER_SEGMENT = 10_000
@@ -84,6 +87,18 @@ def list_expired_segments(state: ClusterState) -> list[Archival]:
     ]
 
 
+def expire_job_segments(state: ClusterState, namespace: Namespace) -> list[Change]:
+    """Drop old job records. An unfinished job with files returns to the state, or they would pass for its result."""
+    changes: list[Change] = []
+    for archival in list_expired_segments(state):
+        for job, status in namespace.catalog.list_segment_jobs(state.segments[str(archival.key)]):
+            is_unfinished = status.state is not JobState.COMPLETED and job.job_id not in state.jobs
+            if is_unfinished and namespace.is_directory(get_job_output_directory(job.user, job.job_id)):
+                changes += [job, status]
+        changes.append(archival)
+    return changes
+
+
 def compact_output_segments(state: ClusterState, catalog: Catalog) -> list[Change]:
     """Once most archived names are removed or replaced, return the oldest segment's remaining names to the state."""
     records = [record for record in state.segments.values() if record.kind is SegmentKind.OUTPUTS]
@@ -100,7 +115,8 @@ async def _archive_segment(runner: CoreRunner, kind: SegmentKind, segment: Segme
     runner.add_segment(await follower.segments.save_segment(segment), kind)
     await follower.wait_until(lambda: kind not in follower.namespace.get_stale_kinds())
     runner.apply_changes(iterate_archivals(follower.state, segment))
-    runner.apply_changes(list_expired_segments(follower.state))
+    if not follower.namespace.get_stale_kinds():
+        runner.apply_changes(expire_job_segments(follower.state, follower.namespace))
 
 
 async def run_archiver(runner: CoreRunner, is_label_pending: Callable[[Output], bool]) -> None:

@@ -44,7 +44,7 @@ def _clean_up_after_failure(copies: Sequence[Copy]) -> Iterator[None]:
         yield
     except BaseException:
         # A cancelled download that waits for data does not remove its file.
-        remove_temporary_files(copies, include_own=True)
+        remove_temporary_files((copy.local_path for copy in copies), include_own=True)
         raise
     finally:
         for signal_number in signal_numbers:
@@ -71,7 +71,7 @@ def command(
     *paths, local = arguments if len(arguments) > 1 else (*arguments, ".")
     entries = list(expand_paths(client, paths))
     copies = plan_download(client, entries, local, recursive=recursive)
-    remove_temporary_files(copies)
+    remove_temporary_files(copy.local_path for copy in copies)
     copies = [copy for copy in copies if not (no_clobber and copy.local_path.exists())]
     for path in (copy.entry.path for copy in copies if not copy.entry.is_complete):
         if not allow_incomplete:

@@ -1,6 +1,7 @@
 """`costage put`"""
 
 import contextlib
+import hashlib
 import os
 import stat
 from collections.abc import Iterator
@@ -12,9 +13,8 @@ import click
 from costage.cli._copies import run_copies
 from costage.cli._files import complete_any_path
 from costage.client.client import Client
-from costage.client.copying import COPY_BUFFER_SIZE, mark_unsaved_copies, plan_upload
+from costage.client.copying import COPY_BUFFER_SIZE, has_saved_digest, mark_unsaved_copies, plan_upload
 from costage.client.write.output import upload_file
-from costage.model.checksums import Hasher
 from costage.model.errors import PathExistsError
 from costage.protocol.unfinished_outputs import mark_output
 
@@ -22,12 +22,12 @@ from costage.protocol.unfinished_outputs import mark_output
 @contextlib.contextmanager
 def _read_stream(client: Client, source: IO[bytes], path: str) -> Iterator[Iterator[bytes]]:
     """Yield the chunks of `source`. If `path` exists, fail the caller's task unless they are empty or equal to it."""
-    hasher, size = Hasher(), 0
+    digest, size = hashlib.sha256(), 0
 
     def iterate_chunks() -> Iterator[bytes]:
         nonlocal size
         while data := source.read(COPY_BUFFER_SIZE):
-            hasher.update(data)
+            digest.update(data)
             size += len(data)
             yield data
 
@@ -37,7 +37,7 @@ def _read_stream(client: Client, source: IO[bytes], path: str) -> Iterator[Itera
         if (task_index := client.session.get_task_index()) is not None:
             entry = client.stat(path)
             is_longer = any(size > entry.size for _ in chunks)
-            if is_longer or (size and (size, hasher.get_checksum()) != (entry.size, entry.checksum)):
+            if is_longer or (size and not has_saved_digest(client, entry.path, digest.digest())):
                 mark_output(entry.path, task_index)
         raise
 

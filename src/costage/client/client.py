@@ -130,12 +130,8 @@ class Client:
     def list_complete_directory(self, path: PathArgument, *, recursive: bool = False) -> list[Entry]:
         """Like `list_directory`, but raise ConflictError if the entries are only a part of a job's result."""
         entries = list(self.list_directory(path, recursive=recursive))
-        (self.check_selection if recursive else self.check_listing)(_normalize_argument(path), entries)
+        self.check_selection(_normalize_argument(path), entries)
         return entries
-
-    def check_listing(self, root: str, entries: Iterable[Entry]) -> None:
-        """Like `check_selection`, but no file refuses the listing of `/outputs/USER`, where every search begins."""
-        self.check_selection(root, (entry for entry in entries if entry.is_directory or entry.path.count("/") > 3))
 
     def check_selection(self, root: str, entries: Iterable[Entry]) -> None:
         """Raise ConflictError if `entries`, which a search of `root` found, are only a part of a job's result."""

@@ -1,6 +1,7 @@
 """Copying files and directory trees inside the cluster, and between the cluster and the local disk."""
 
 import contextlib
+import errno
 import hashlib
 import logging
 import math
@@ -17,10 +18,10 @@ from costage.client.client import Client
 from costage.client.reservation_monitor import refuse_read
 from costage.client.transfers import ProgressCallback
 from costage.client.worker_share import get_task_index, get_worker_id
-from costage.model.checksums import Hasher
 from costage.model.durable import create_directory, sync_directory
 from costage.model.errors import (
     ConflictError,
+    CostageError,
     PathExistsError,
     PathIsDirectoryError,
     PathNotFoundError,
@@ -38,7 +39,8 @@ if TYPE_CHECKING:
 COPY_BUFFER_SIZE = 4 * 2**20
 _RECALL_TIMEOUT = 10.0
 _WAIT_NOTICE_INTERVAL = 10.0
-_TEMPORARY_NAME = re.compile(r"(\.costage-[0-9a-f]{16})-([1-9][0-9]{0,7})-[0-9a-f]{16}\.part")
+_TEMPORARY_NAME = re.compile(r"(\.costage-[0-9a-f]{16})-([0-9a-f]{16})-([1-9][0-9]{0,7})-[0-9a-f]{16}\.part")
+"""Has hashes of the target's name and of the writer's PID namespace, and the writer's process id."""
 
 
 class Copy(NamedTuple):
@@ -64,11 +66,19 @@ def describe_incomplete_output(path: str) -> str:
     return f"{path} is incomplete: its writer has not closed it"
 
 
-def _open_entry(client: Client, entry: Entry, timeout: float | None) -> "tuple[InputFile, Entry]":
+def _open_entry(
+    client: Client, entry: Entry, timeout: float | None, *, allow_incomplete: bool = False
+) -> "tuple[InputFile, Entry]":
     """Open `entry.path`. Return the file with the entry of its version, which may have replaced `entry`.
 
     The caller must refuse an incomplete version, or mark its copy.
     """
+    if (
+        (result := entry.partial_result)
+        and not (allow_incomplete or client.session.allow_incomplete)
+        and (refusal := result.find_read_refusal(entry.path, client.session.job_id))
+    ):
+        refuse_read(client.session, entry.path, refusal)
     if is_output_path(entry.path):
         client = client.copy_allowing_incomplete()
     while True:
@@ -168,16 +178,21 @@ def _find_descriptor(path: Path) -> int | None:
     return None
 
 
+def _hash_name(name: str) -> str:
+    return hashlib.sha256(os.fsencode(name)).hexdigest()[:16]
+
+
 def _read_pid_namespace() -> str:
     """Return an id that only processes which see the same process ids share."""
     try:
-        return f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}/{os.stat('/proc/self/ns/pid').st_ino}"
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        return _hash_name(f"{boot_id}/{os.stat('/proc/self/ns/pid').st_ino}")
     except OSError:
-        return os.urandom(16).hex()
+        return os.urandom(8).hex()
 
 
-def _build_temporary_prefix(local_path: Path, pid_namespace: str) -> str:
-    return f".costage-{hashlib.sha256(os.fsencode(f'{pid_namespace}/{local_path.name}')).hexdigest()[:16]}"
+def _build_temporary_prefix(local_path: Path) -> str:
+    return f".costage-{_hash_name(local_path.name)}"
 
 
 def _has_process_ended(process_id: int) -> bool:
@@ -188,17 +203,24 @@ def _has_process_ended(process_id: int) -> bool:
     return False
 
 
-def remove_temporary_files(copies: Sequence[Copy], *, include_own: bool = False) -> None:
-    """Remove the temporary files that ended processes of this host have left for the targets of `copies`."""
+def remove_temporary_files(local_paths: Iterable[str | Path], *, include_own: bool = False) -> None:
+    """Remove the temporary files of other downloads to `local_paths`, except those of this host's running processes.
+
+    Nothing tells whether a download on another host still runs. If it does, it starts again.
+    """
     pid_namespace = _read_pid_namespace()
-    targets = {Path(os.path.realpath(copy.local_path)) for copy in copies}
-    prefixes = {target.parent / _build_temporary_prefix(target, pid_namespace) for target in targets}
+    targets = {Path(os.path.realpath(path)) for path in local_paths}
+    prefixes = {target.parent / _build_temporary_prefix(target) for target in targets}
     for directory in {target.parent for target in targets}:
         with contextlib.suppress(OSError):  # `directory` may be missing, unreadable or read-only.
             for match in filter(None, map(_TEMPORARY_NAME.fullmatch, os.listdir(directory))):
-                path, process_id = directory / match[0], int(match[2])
-                is_unused = include_own if process_id == os.getpid() else _has_process_ended(process_id)
-                if is_unused and directory / match[1] in prefixes and path not in targets:
+                path, process_id = directory / match[0], int(match[3])
+                is_running = not include_own if process_id == os.getpid() else not _has_process_ended(process_id)
+                if (
+                    not (match[2] == pid_namespace and is_running)
+                    and directory / match[1] in prefixes
+                    and path not in targets
+                ):
                     path.unlink(missing_ok=True)
 
 
@@ -216,7 +238,10 @@ def download_file(
             on_progress(len(data))
         target.flush()
 
-    (source, entry), local_path = _open_entry(client, copy.entry, timeout), copy.local_path
+    (source, entry), local_path = (
+        _open_entry(client, copy.entry, timeout, allow_incomplete=allow_incomplete),
+        copy.local_path,
+    )
     with source:
         if not (entry.is_complete or allow_incomplete):
             refuse_read(client.session, entry.path, build_incomplete_error(entry.path))
@@ -234,10 +259,12 @@ def download_file(
         source.read_ranges([(0, min(source.size, 1))])
         local_path = local_path.resolve()
         create_directory(local_path.parent)
-        prefix = _build_temporary_prefix(local_path, _read_pid_namespace())
+        prefix = f"{_build_temporary_prefix(local_path)}-{_read_pid_namespace()}"
         temporary_path = local_path.with_name(f"{prefix}-{os.getpid()}-{os.urandom(8).hex()}.part")
+        is_created = False
         try:
             with temporary_path.open("xb") as target:
+                is_created = True
                 if local_path.exists():
                     os.fchmod(target.fileno(), stat.S_IMODE(local_path.stat().st_mode) & 0o777)
                 copy_content(target)
@@ -249,9 +276,14 @@ def download_file(
                 raise ConflictError(f"{entry.path} is incomplete, and {local_path.parent} cannot store the sticky bit")
             on_progress(0)
             temporary_path.replace(local_path)
-            sync_directory(local_path.parent)
+            return sync_directory(local_path.parent)
+        except OSError as error:
+            if isinstance(error, CostageError) or error.errno not in (errno.ENOENT, errno.ESTALE) or not is_created:
+                raise
         finally:
             temporary_path.unlink(missing_ok=True)
+    # Another host's download of the same target has removed the temporary file.
+    download_file(client, copy, lambda _: on_progress(0), allow_incomplete=allow_incomplete, timeout=timeout)
 
 
 def plan_upload(
@@ -297,13 +329,18 @@ def mark_unsaved_copies(client: Client, copies: Sequence[Copy]) -> None:
 
 def _has_saved_content(client: Client, copy: Copy) -> bool:
     try:
-        entry, hasher = client.stat(copy.entry.path), Hasher()
+        if client.stat(copy.entry.path).size != copy.entry.size:
+            return False
     except PathNotFoundError:
         return False
     with open(copy.local_path, "rb") as file:
-        while entry.size == copy.entry.size and (data := file.read(1 << 20)):
-            hasher.update(data)
-    return (entry.size, entry.checksum) == (copy.entry.size, hasher.get_checksum())
+        return has_saved_digest(client, copy.entry.path, hashlib.file_digest(file, "sha256").digest())
+
+
+def has_saved_digest(client: Client, path: str, digest: bytes) -> bool:
+    """Return whether the output `path` has that SHA-256. Two short files often have the same Adler-32."""
+    with client.open(path, allow_incomplete=True) as output:
+        return hashlib.file_digest(output, "sha256").digest() == digest
 
 
 def _list_file_paths(client: Client, path: str) -> set[str]:

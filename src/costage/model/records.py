@@ -205,8 +205,6 @@ class OpenWriters(msgspec.Struct, frozen=True):
     ids: tuple[int, ...]
     accepts_appends: bool = False
     """The version holds a finished write, and is incomplete only because appenders have the output open."""
-    awaits_exit_status: bool = False
-    """The writer is exiting. Its mount is about to save the final version, for which readers wait."""
 
 
 class TaskRuns(msgspec.Struct, frozen=True, array_like=True):
@@ -249,10 +247,6 @@ class Output(Record, frozen=True):
     """Of the runs of a `{file}` command in task `task_index`, the first one whose data this version has."""
     content_hash: int = 0
     """For a task's output, a 64-bit hash of its bytes. Adler-32 is too weak to tell that two small files are equal."""
-    is_job_result: bool | None = None
-    """A worker of the compute job `job_id` has given the output its path. None without a job, or before release 0.3."""
-    inherited_results: tuple[TaskRuns, ...] = ()
-    """The runs of the other jobs whose possibly partial results this version extends."""
 
     @property
     def named_at(self) -> float:

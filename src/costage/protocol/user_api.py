@@ -35,15 +35,17 @@ class PartialResult(msgspec.Struct, frozen=True):
     reason: str
     job_id: int = 0
     """The job that is still writing `directory`. It may select its own files."""
-    is_outside_job_directory: bool = False
-    """`directory` may have unrelated files, so a glob is wrong only if it matches the entry."""
-    writer_job_ids: tuple[int, ...] = ()
-    """With `is_outside_job_directory`, all jobs whose partial results the file has."""
+    is_task_unfinished: bool = False
+    """The entry is a file with data of an unfinished task, so not even its name selects it."""
 
     def check_selection(self, root: str, caller_job_id: int | None) -> None:
         """Raise if the entry was found by a search of `root`."""
         if is_within(self.directory, root) and self.job_id != caller_job_id:
             raise self.build_error(root)
+
+    def find_read_refusal(self, path: str, caller_job_id: int | None) -> ConflictError | None:
+        """Return the error for a read of the entry by its name."""
+        return self.build_error(path) if self.is_task_unfinished and self.job_id != caller_job_id else None
 
     def build_error(self, root: str) -> ConflictError:
         return ConflictError(f"{root} is incomplete: {self.reason}; to use its files anyway, {_OPTION_HINT}")
@@ -68,6 +70,8 @@ class Entry(msgspec.Struct, frozen=True):
     open_writers: OpenWriters | None = None
     renamed_at: float | None = None
     """When the output got its path, if that was after its save."""
+    imported_at: float | None = None
+    """When the catalog got this version of an archive file."""
 
     @property
     def sort_key(self) -> str:
@@ -109,8 +113,6 @@ class ListUnfinishedResults(Request[list[PartialResult]], frozen=True):
 
     path: str
     id_pattern: str = "*"
-    before_job_id: int | None = None
-    """The last job of the previous page."""
 
 
 class OutputLease(msgspec.Struct, frozen=True, array_like=True):
@@ -153,6 +155,7 @@ class LocatedFile(msgspec.Struct, frozen=True):
     """A better replica than the first is unreachable or incomplete, so the location should be refreshed soon."""
     lease: OutputLease | None = None
     """Set for an output that can be replaced or removed while it is open."""
+    partial_result: PartialResult | None = None
 
 
 class Locations(msgspec.Struct, frozen=True):

@@ -288,6 +288,10 @@ class Catalog:
         rows = self._run_query(f"SELECT record FROM jobs WHERE {condition}", *parameters)
         return [decode_value(record, FinishedJob) for (record,) in rows]
 
+    def list_segment_jobs(self, record: CatalogSegment) -> list[FinishedJob]:
+        """Return the segment's jobs that no later segment replaces."""
+        return self._select_jobs("segment_index = ?", record.index)
+
     def get_job(self, job_id: int) -> FinishedJob | None:
         # As text, because a user's number may exceed SQLite's 64 bits.
         return next(iter(self._select_jobs("job_id = ?", str(job_id))), None)

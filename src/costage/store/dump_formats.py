@@ -6,7 +6,7 @@ import functools
 import itertools
 import json
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from costage.model.errors import UsageError
@@ -31,7 +31,6 @@ _ALIASES = {
 CHECKSUM_FIELDS = ("checksum", "adler32", "md5", "sha256")
 CUT_FIELDS, CUT_CAUSE = "cut_fields", "cut_cause"
 """The keys under which a row names the fields that a truncation may have cut, and the sign of that truncation."""
-_HEADER_LABEL = re.compile(r"^(?:.*[:=]|\s*#+\s*(?:columns|fields|header|format)\s)", re.IGNORECASE | re.DOTALL)
 _RUCIO_FILE_ROW = re.compile(r'"?[\w.-]+:[^,]+,[^,]*,[^,]*,[^,]*,[^,]*')
 
 
@@ -67,23 +66,51 @@ def _parse_header(cells: list[str]) -> dict[str, int] | None:
 
 
 def _list_header_readings(cells: list[str]) -> list[dict[str, int]]:
-    """Parse `cells` as a header, with and without a label such as `# Columns:` or `# columns`."""
-    unlabelled_cells = [_HEADER_LABEL.sub("", cell) for cell in cells[:1]] + cells[1:]
-    return list(filter(None, map(_parse_header, (cells, unlabelled_cells))))
+    """Parse `cells` as a header, with and without the leading words of a label such as `# Columns:`."""
+    words = re.findall(r"\w+", cells[0][-200:]) if cells else []
+    first_cells = (" ".join(words[index:]) for index in range(1, len(words)))
+    return list(filter(None, map(_parse_header, (cells, *([cell, *cells[1:]] for cell in first_cells)))))
+
+
+def _list_content_fields(fields: Iterable[str]) -> list[str]:
+    """Return the path, the size and the checksum in the order of their first occurrence in `fields`."""
+    generic_fields = ("checksum" if field in CHECKSUM_FIELDS else field for field in fields)
+    return [field for field in dict.fromkeys(generic_fields) if field in ("path", "size", "checksum")]
+
+
+def _reject_other_order(number: int, comment: str, columns: dict[str, int]) -> None:
+    """Nothing tells a header from a remark that names the same fields, whatever separates its words."""
+    words = re.findall(r"[a-z0-9]+", comment[:1000].lower())
+    fields = _list_content_fields(field for word in words for field, aliases in _ALIASES.items() if word in aliases)
+    if len(fields) == 3 and fields != _list_content_fields(sorted(columns, key=columns.__getitem__)):
+        raise _build_header_error(number)
+
+
+def _build_header_error(number: int) -> UsageError:
+    return UsageError(
+        f"line {number}: found a second header with other columns: import each table by itself, "
+        "or give --columns if that line is only a comment"
+    )
 
 
 def _reject_other_header(number: int, cells: list[str], columns: dict[str, int]) -> None:
     generic_columns = {"checksum" if field in CHECKSUM_FIELDS else field: index for field, index in columns.items()}
     if (readings := _list_header_readings(cells)) and columns not in readings and generic_columns not in readings:
-        raise UsageError(f"line {number}: found a second header with other columns: import each table by itself")
+        raise _build_header_error(number)
 
 
 def _split_lines(
-    lines: Iterable[str], delimiter: str, min_width: int, first_number: int = 1, columns: dict[str, int] | None = None
+    lines: Iterable[str],
+    delimiter: str,
+    min_width: int,
+    first_number: int = 1,
+    columns: dict[str, int] | None = None,
+    *,
+    is_explicit: bool = False,
 ) -> Iterator[tuple[int, list[str]]]:
     """Yield the cells of each row that is neither empty nor a comment. A row has at least `min_width` cells.
 
-    A comment that is a header must have the same `columns`.
+    A comment that is a header must have the same `columns`, unless the operator has given them.
     """
     number = row_number = first_number - 1
     # A spreadsheet shows a value that is too wide as ####, which padding may follow.
@@ -102,8 +129,9 @@ def _split_lines(
                         f"line {number}: {line.strip()[:40]!r} may be a comment or a row:"
                         " put a space after the #, or correct or quote the value"
                     )
-                if columns:
+                if columns and not is_explicit:
                     _reject_other_header(number, cells, columns)
+                    _reject_other_order(number, line, columns)
                 continue
             row_number, is_row_start = number if is_row_start else row_number, False
             yield line
@@ -135,6 +163,7 @@ def _may_be_row(cells: list[str], min_width: int, *, is_table: bool) -> bool:
 
 
 def _read_table(lines: Iterator[str], header_index: int, header: list[str], delimiter: str) -> NumberedRows:
+    """`header_index` is -1 if the operator has given `header`."""
     columns = _map_columns(tuple(header))
     width = max(index for index, name in enumerate(header) if name.strip()) + 1
     required_width = max(index for field, index in columns.items() if field not in ("cartridge", "position")) + 1
@@ -148,8 +177,17 @@ def _read_table(lines: Iterator[str], header_index: int, header: list[str], deli
             yield number, UsageError(f"found a row above the header, which is in line {header_index + 1}")
         has_earlier_header |= bool(_list_header_readings(cells))
     latest_line = ""
-    rows = _split_lines((latest_line := line for line in lines), delimiter, required_width, header_index + 2, columns)
+    rows = _split_lines(
+        (latest_line := line for line in lines),
+        delimiter,
+        required_width,
+        header_index + 2,
+        columns,
+        is_explicit=header_index < 0,
+    )
     for number, cells in rows:
+        if header_index < 0 and not any(map(str.isdigit, cells)) and _parse_header(cells) == columns:
+            continue
         if cells[0] in header:
             _reject_other_header(number, cells, columns)
         if len(cells) < required_width or any(map(str.strip, cells[width:])):
@@ -238,11 +276,15 @@ def is_missing(text: str) -> bool:
     return text in ("", "None", "(None)", "NULL", "null", "\\N")
 
 
-def read_rows(lines: Iterator[str]) -> tuple[str, NumberedRows]:
-    """Recognize the format by its first lines. Return what the rows' numbers count, and the rows."""
+def read_rows(lines: Iterator[str], column_names: Sequence[str] = ()) -> tuple[str, NumberedRows]:
+    """Return what the rows' numbers count, and the rows. Without `column_names`, the first lines decide the format."""
     first_lines = list(itertools.islice(lines, _MAX_TITLE_LINE_COUNT))
     all_lines = itertools.chain(first_lines, lines)
     first_line = next((line.strip() for line in first_lines if line.strip() and not _is_comment(line)), "")
+    if column_names:
+        if _parse_header(list(column_names)) is None:
+            raise UsageError(f"invalid --columns {','.join(column_names)}: expected at least path, size and checksum")
+        return "line", _read_table(all_lines, -1, list(column_names), max(_DELIMITERS, key=first_line.count))
     if first_line.startswith("["):
         return "element", _read_json_array(all_lines)
     if first_line.startswith("{"):
@@ -254,4 +296,4 @@ def read_rows(lines: Iterator[str]) -> tuple[str, NumberedRows]:
     if _RUCIO_FILE_ROW.fullmatch(first_line):
         return "line", _read_rucio_files(all_lines)
     cause = f"it starts with {first_line[:60]!r}" if first_line else "it is empty"
-    raise UsageError(f"{cause}: expected a header such as path,size,checksum, or JSON, or a Rucio dump")
+    raise UsageError(f"{cause}: expected a header such as path,size,checksum, --columns, JSON, or a Rucio dump")

@@ -2,11 +2,11 @@
 
 import functools
 import itertools
-import math
 import posixpath
 from collections.abc import Callable, Collection, Iterator
 from fnmatch import fnmatchcase
-from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from costage.model.errors import ConflictError
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
@@ -17,7 +17,7 @@ from costage.model.paths import (
     parse_job_output_path,
 )
 from costage.model.patterns import may_select_path
-from costage.model.records import Output, TaskRuns
+from costage.model.records import Output
 from costage.model.segments import JOB_HISTORY_RETENTION, CatalogSegment
 from costage.model.state import Change, ClusterState
 from costage.model.tasks import (
@@ -34,7 +34,6 @@ _CACHED_JOB_COUNT = 1024
 _SAMPLED_OUTPUT_COUNT = 100
 """Bounds the scan of a directory that a user has named with a number."""
 _ALL_TASK_INDEXES = range(10**9)
-_LOST_RECORD_REASON = "a recovery lost the record of job {}, which may not have completed"
 
 
 def find_writer_tasks(output: Output, job_id: int, task_count: int) -> bytes | None:
@@ -71,26 +70,6 @@ def _find_common_task(first: bytes, second: bytes) -> int | None:
     return min(decode_task_set(intersect_task_sets(first, second)), default=None)
 
 
-class _JobSummary(NamedTuple):
-    """The part of a job's record that its outputs need. The whole record is too large to cache."""
-
-    user: str
-    task_count: int
-    excluded_tasks: bytes
-    is_completed: bool
-    ended_at: float
-    reduced_tasks: dict[int, bytes]
-
-    def describe_exclusion(self, run: TaskRuns) -> str:
-        """Return why `run` may have saved data of an excluded file, or ""."""
-        if (index := _find_common_task(run.tasks, self.excluded_tasks)) is not None:
-            return f"task {index} of job {run.job_id} is excluded"
-        for attempt, tasks in self.reduced_tasks.items():
-            if run.attempt <= attempt and (index := _find_common_task(run.tasks, tasks)) is not None:
-                return f"task {index} of job {run.job_id} ran before the exclusion of some of its files"
-        return ""
-
-
 class JobOutputs:
     def __init__(
         self,
@@ -103,28 +82,22 @@ class JobOutputs:
         self._find_job = find_job
         # A listing asks about the same job for each of its entries.
         self._get_progress = functools.lru_cache(_CACHED_JOB_COUNT)(self._load_progress)
-        self._get_summary = functools.lru_cache(_CACHED_JOB_COUNT)(self._load_summary)
         state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         may_lack_job = isinstance(new, Output) and new.job_id and new.job_id not in self._state.jobs
         if may_lack_job or isinstance(new or old, JobStatus | CatalogSegment):
             self._get_progress.cache_clear()
-            self._get_summary.cache_clear()
-
-    def _load_summary(self, job_id: int) -> _JobSummary | None:
-        if (found := self._find_job(job_id)) is None:
-            return None
-        job, status = found
-        excluded_tasks, is_completed = encode_task_set(job.excluded_tasks), status.state is JobState.COMPLETED
-        ended_at = status.ended_at or math.inf
-        return _JobSummary(job.user, count_tasks(job), excluded_tasks, is_completed, ended_at, job.reduced_tasks)
 
     def _load_progress(self, user: str, job_id: int) -> tuple[Collection[int], int, str]:
         """Return the unfinished tasks of a job of `user`, its task count, and a description of its progress."""
         if (found := self._find_job(job_id)) is None or found[0].user != user:
             if self._is_record_lost(user, job_id):
-                return _ALL_TASK_INDEXES, len(_ALL_TASK_INDEXES), _LOST_RECORD_REASON.format(job_id)
+                return (
+                    _ALL_TASK_INDEXES,
+                    len(_ALL_TASK_INDEXES),
+                    f"a recovery lost the record of job {job_id}, which may not have completed",
+                )
             return frozenset(), 0, ""
         if found[0].spec.kind is JobKind.COMPUTE and not found[0].file_ids and found[1].state is not JobState.COMPLETED:
             return (
@@ -143,11 +116,11 @@ class JobOutputs:
         return any(output.job_id == job_id and output.saved_at > oldest_time for output in outputs)
 
     def iterate_unfinished_results(
-        self, user: str, id_pattern: str, archived_job_ids: list[int], before_job_id: int | None = None
+        self, user: str, id_pattern: str, archived_job_ids: list[int]
     ) -> Iterator[PartialResult]:
         """Yield the unfinished jobs whose ids match, newest first."""
         job_ids = {*archived_job_ids, *(job.job_id for job in self._state.jobs.values() if job.user == user)}
-        for job_id in sorted((each for each in job_ids if not before_job_id or each < before_job_id), reverse=True):
+        for job_id in sorted(job_ids, reverse=True):
             directory = get_job_output_directory(user, job_id)
             if fnmatchcase(str(job_id), id_pattern) and (result := self.find_partial_result(f"{directory}/*")):
                 if any(self._iterate_outputs(directory)):
@@ -168,63 +141,16 @@ class JobOutputs:
         is_merge = any(may_select_path(prefix, path) for prefix in prefixes)
         return not is_merge and bool(job.file_ids or not job.after_ids or status.state.is_final)
 
-    def _list_results(self, output: Output) -> tuple[TaskRuns, ...]:
-        """Return the attempts of jobs whose result `output` is a part of, each with its tasks that have data in it."""
-        if not output.job_id or output.is_job_result is False:
-            return output.inherited_results
-        summary = self._get_summary(output.job_id)
-        task_count = summary.task_count if summary else 0
-        # An older record does not say who has renamed the output, but no worker can after the end of its job.
-        if output.is_job_result is None and not (summary and task_count and output.renamed_at <= summary.ended_at):
-            return output.inherited_results
-        tasks_by_attempt = {output.attempt: b""}
-        for run in output.task_runs if output.size else ():
-            if run.job_id == output.job_id:
-                tasks_by_attempt[run.attempt] = unite_task_sets(tasks_by_attempt.get(run.attempt, b""), run.tasks)
-        index = output.task_index
-        if output.size and not output.task_runs and index is not None and index in range(task_count):
-            tasks_by_attempt[output.attempt] = encode_task_set([index])
-        runs = (TaskRuns(output.job_id, attempt, tasks, output.saved_at) for attempt, tasks in tasks_by_attempt.items())
-        return (*output.inherited_results, *runs)
-
-    def _describe_partial_result(self, run: TaskRuns, user: str | None) -> str:
-        """Return why the data of `run` is no whole result, or "". Its job belongs to `user`, if that is known."""
-        summary = self._get_summary(run.job_id)
-        if summary is None or user not in (None, summary.user):
-            is_lost = run.saved_at > self._state.time - JOB_HISTORY_RETENTION
-            return _LOST_RECORD_REASON.format(run.job_id) if is_lost else ""
-        if not summary.is_completed:
-            unfinished_indexes, _, reason = self._get_progress(summary.user, run.job_id)
-            if unfinished_indexes:
-                return reason
-        return summary.describe_exclusion(run)
-
-    def derive_inherited_results(self, base: Output, writer_job_id: int | None) -> tuple[TaskRuns, ...]:
-        """Return the `inherited_results` of an append to `base`, or of an update of it."""
-        runs = (run for run in self._list_results(base) if run.job_id != writer_job_id) if base.size else ()
-        return tuple(run for run in runs if self._may_be_partial(run))
-
-    def _may_be_partial(self, run: TaskRuns) -> bool:
-        # Until its job has completed, a finished task can become unfinished again.
-        summary = self._get_summary(run.job_id)
-        return bool((summary and not summary.is_completed) or self._describe_partial_result(run, None))
-
     def find_output_partial_result(self, output: Output) -> PartialResult | None:
-        if result := self.find_partial_result(output.path):
+        if not ((result := self.find_partial_result(output.path)) and result.job_id):
             return result
-        reasons = {
-            run.job_id: reason
-            for run in self._list_results(output)
-            if (reason := self._describe_partial_result(run, output.owner if run.job_id == output.job_id else None))
-        }
-        if not reasons:
-            return None
-        job_id = min(reasons)
-        reason = f"{reasons[job_id]}; it has saved {output.path}, which you may rename or remove"
-        # A job may select its own partial result, but not that of another one in the same file.
-        job_id = job_id if len(reasons) == 1 else 0
-        directory, job_ids = posixpath.dirname(output.path), tuple(reasons)
-        return PartialResult(directory, reason, job_id, is_outside_job_directory=True, writer_job_ids=job_ids)
+        unfinished_indexes, task_count, _ = self._get_progress(output.path.split("/")[2], result.job_id)
+        if unfinished_indexes is _ALL_TASK_INDEXES:
+            # Without the job's record, no task is known to be unfinished.
+            return replace(result, is_task_unfinished=self._find_job(result.job_id) is not None)
+        tasks = find_writer_tasks(output, result.job_id, task_count)
+        is_unfinished = tasks is None or any(index in unfinished_indexes for index in decode_task_set(tasks))
+        return replace(result, is_task_unfinished=is_unfinished)
 
     def find_partial_result(self, path: str) -> PartialResult | None:
         user, _, name = path.removeprefix(f"{OUTPUT_ROOT}/").partition("/")

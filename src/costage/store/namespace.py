@@ -5,6 +5,7 @@ import fnmatch
 import functools
 import heapq
 import itertools
+import math
 import posixpath
 import re
 from collections import Counter
@@ -23,9 +24,9 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
-from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, check_glob_match, is_output_path, is_within, normalize_path
+from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, check_glob_match, is_output_path, normalize_path
 from costage.model.patterns import list_job_searches, may_select_path
-from costage.model.records import FileInfo, Output, ReplicaState, TaskRuns
+from costage.model.records import FileInfo, Output, ReplicaState
 from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
 from costage.model.state import Change, ClusterState
 from costage.protocol.user_api import (
@@ -49,8 +50,6 @@ MAX_SEARCHED_FILE_COUNT = 100_000
 """Bounds the time for which one page of a listing with a `file_pattern` blocks an agent to about 50 ms."""
 MAX_UNFINISHED_RESULT_COUNT = 32
 _UNSUCCESSFUL_STATES = [state for state in JobState if state.is_final and state is not JobState.COMPLETED]
-_EXIT_STATUS_TIMEOUT = 20.0
-"""Ends the readers' wait for a final version if its mount has failed."""
 _MAX_FILE_PATTERN_LENGTH = 256
 _MAX_BATCH_LENGTH = 4096
 
@@ -112,6 +111,9 @@ class Namespace:
         self._state_paths = sorted(state.outputs.keys() | state.output_tombstones.keys())
         self._outputs_by_id = {output.file_id: output for output in state.outputs.values()}
         self._compared_segments: object = None
+        self._indexed_segments: object = None
+        self._import_times: list[tuple[int, float]] = []
+        """The first file id and the time of each of those segments that has archive files."""
         self._stale_kinds: set[SegmentKind] = set()
         self._has_foreign_files = False
         self._removed_ranges: list[range] = []
@@ -182,7 +184,7 @@ class Namespace:
         return self.catalog.get_job(job_id)
 
     def list_unfinished_results(
-        self, directory: str, id_pattern: str, identity: Identity | None, before_job_id: int | None = None
+        self, directory: str, id_pattern: str, identity: Identity | None
     ) -> list[PartialResult]:
         """Return the newest unfinished jobs in `/outputs/USER` that `identity` may see, except its own."""
         self.require_segments(SegmentKind.JOBS)
@@ -190,7 +192,7 @@ class Namespace:
         archived_ids = self.catalog.list_job_ids(user, _UNSUCCESSFUL_STATES)
         results = (
             result
-            for result in self._job_outputs.iterate_unfinished_results(user, id_pattern, archived_ids, before_job_id)
+            for result in self._job_outputs.iterate_unfinished_results(user, id_pattern, archived_ids)
             if not identity or (result.job_id != identity.job_id and identity.can_stat(result.directory))
         )
         return list(itertools.islice(results, MAX_UNFINISHED_RESULT_COUNT))
@@ -215,13 +217,6 @@ class Namespace:
             return self._state.outputs.get(path)
         self.require_segments(SegmentKind.OUTPUTS)
         return next(iter(self.catalog.find_outputs([path])), None)
-
-    def require_exit_status(self, output: Output | None) -> None:
-        is_waiting = output and output.open_writers and output.open_writers.awaits_exit_status
-        if output and is_waiting and self._state.time < output.saved_at + _EXIT_STATUS_TIMEOUT:
-            raise UnavailableError(
-                f"{output.path}: its writer is exiting, and its status decides whether it is complete"
-            )
 
     def _find_file(self, path: str) -> File | None:
         if is_output_path(path):
@@ -303,6 +298,15 @@ class Namespace:
             else:
                 return
 
+    def _find_import_time(self, file_id: int) -> float | None:
+        """A replacement gets a new file id, and each import's files have consecutive ones."""
+        if self._indexed_segments is not (segments := self.catalog.segments):
+            records = (each for each in segments.values() if each.kind is SegmentKind.FILES and each.file_count)
+            self._import_times = sorted((each.first_file_id, each.created_at) for each in records)
+            self._indexed_segments = segments
+        index = bisect.bisect_right(self._import_times, (file_id, math.inf))
+        return self._import_times[index - 1][1] if index else None
+
     def _build_entry(self, child: File | str) -> Entry:
         if isinstance(child, str):
             return Entry(child, is_directory=True, partial_result=self._job_outputs.find_partial_result(child))
@@ -315,9 +319,9 @@ class Namespace:
                 checksum=child.checksum,
                 sites=sites,
                 is_on_tape=True,
+                imported_at=self._find_import_time(child.file_id),
                 content_id=child.content_id,
             )
-        self.require_exit_status(child)
         return Entry(
             child.path,
             size=child.size,
@@ -404,10 +408,8 @@ class Namespace:
                         raise IntegrityError(describe_lost_output(file.path))
                     if isinstance(file, Output) and not allow_incomplete:
                         if not file.is_complete:
-                            self.require_exit_status(file)
                             raise build_incomplete_error(file.path)
-                        if file.path not in patterns:
-                            self._require_finished_job(file, pattern, identity)
+                        self._require_finished_job(file, pattern, identity)
                     files[file.path] = file
                     matched_paths.append(file.path)
                 if len(files) > MAX_DATASET_FILE_COUNT:
@@ -426,13 +428,14 @@ class Namespace:
             raise UsageError("the dataset is empty")
         return [_convert_to_info(files[path]) for path in sorted(files)]
 
-    def derive_inherited_results(self, base: Output, writer_job_id: int | None) -> tuple[TaskRuns, ...]:
-        return self._job_outputs.derive_inherited_results(base, writer_job_id)
+    def find_partial_result(self, output: Output) -> PartialResult | None:
+        return self._job_outputs.find_output_partial_result(output)
 
     def _require_finished_job(self, output: Output, pattern: str, identity: Identity | None) -> None:
-        if partial_result := self._job_outputs.find_output_partial_result(output):
-            root = pattern if is_within(output.path, pattern) else posixpath.dirname(_WILDCARD.split(pattern)[0])
-            partial_result.check_selection(root, identity.job_id if identity else None)
+        """A list of names may come from a search, so a dataset gets no file of an unfinished job by its name either."""
+        result = self._job_outputs.find_partial_result(output.path)
+        if result and result.job_id != (identity.job_id if identity else None):
+            raise result.build_error(pattern)
 
     def _check_searched_directory(self, directory: str, pattern: str, identity: Identity | None) -> None:
         """An unfinished job may yet save a match in its directory."""

@@ -11,14 +11,13 @@ from costage.broker.jobs.repetitions import check_repetition
 from costage.model.errors import ConflictError
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
-from costage.model.records import DiscardedResult, FailedRecall, FileFailure, Output, RecallDeferral, Removal
-from costage.model.segments import JOB_HISTORY_RETENTION, CatalogSegment, Segment, SegmentKind
+from costage.model.records import DiscardedResult, FailedRecall, FileFailure, RecallDeferral, Removal
+from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.model.state import ClusterState
 from costage.model.tasks import encode_task_set, list_unfinished_tasks
 from costage.protocol.job_api import RetryJob
 from costage.store import backup
 from costage.store.codec import encode_value
-from costage.store.job_outputs import JobOutputs
 from costage.store.restored_outputs import keep_present_outputs
 
 
@@ -59,14 +58,6 @@ def test_name_of_a_job_whose_file_ids_may_be_reused_is_refused(model, states):
     assert "no new job" in check_repetition(*arguments, status)
     with pytest.raises(ConflictError, match="the restored backup lacks"):
         check_repetition(*arguments, replace(status, has_lost_inputs=True))
-
-
-@pytest.mark.parametrize("has_expired", [False, True])
-def test_output_outside_the_directory_of_a_job_without_a_record_is_a_partial_result(has_expired):
-    (state := ClusterState()).time = 2.0 + has_expired * JOB_HISTORY_RETENTION
-    output = Output("/outputs/demo/skims/0", 1, 100, 1, "", owner="demo", job_id=1, is_job_result=True, saved_at=1.0)
-    result = JobOutputs(state, lambda job_id: None, lambda path: iter(())).find_output_partial_result(output)
-    assert result is None if has_expired else result and "lost the record of job 1" in result.reason
 
 
 def test_retry_after_a_restore_repeats_no_attempt_number(model, states):

@@ -6,8 +6,9 @@ from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
+from costage.broker.archiver import expire_job_segments, iterate_archivals
 from costage.broker.jobs.repetitions import check_repetition
 from costage.client import jobs
 from costage.model.errors import (
@@ -20,7 +21,8 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.jobs import NOT_RESUMABLE_CODE, TASKS_LOST_CODE, JobKind, JobState, Notice, NoticeKind, RevokePolicy
-from costage.model.records import Output, ReplicaState, UserPolicy
+from costage.model.records import ReplicaState, UserPolicy
+from costage.model.segments import JOB_HISTORY_RETENTION, CatalogSegment, Segment, SegmentKind
 from costage.model.tasks import encode_task_set, find_counted_attempts
 from costage.protocol.admin_api import SetUserPolicy
 from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
@@ -138,9 +140,10 @@ def test_retry_starts_after_all_files_of_its_tasks_are_moved(model, monkeypatch)
     attempt.retry_tasks(1)
     assert list_names(model) == ["1/0/kept", "1/kept", *(f"earlier-attempts/1/0/{name}" for name in moved_names)]
     namespace = model.core.context.namespace
-    with pytest.raises(ConflictError, match="unfinished attempts"):
-        namespace.resolve_dataset([f"{ROOT}/**/29"], USER)
-    assert len(namespace.resolve_dataset([f"{ROOT}/earlier-attempts/1"], USER)) == 30
+    for pattern in ("**/29", "earlier-attempts/1/0/1/29"):
+        with pytest.raises(ConflictError, match="unfinished attempts"):
+            namespace.resolve_dataset([f"{ROOT}/{pattern}"], USER)
+    assert len(namespace.resolve_dataset([f"{ROOT}/earlier-attempts/1"], USER, allow_incomplete=True)) == 30
 
 
 def test_retry_never_deletes_a_saved_file_or_replaces_that_of_a_finished_task(model):
@@ -512,15 +515,6 @@ def test_no_job_keeps_running_on_an_input_that_moves_aside(model, task_index, re
     assert (status.state, status.reason_code) == expected
 
 
-def test_rename_by_the_user_makes_an_output_of_an_unfinished_job_selectable(model):
-    attempt, namespace = Attempt(model), model.core.context.namespace
-    attempt.call(RenameOutput(attempt.save_file("skims/part").path, f"{ROOT}/skims/a", False))
-    with pytest.raises(ConflictError, match="job 1 is running"):
-        namespace.resolve_dataset([f"{ROOT}/skims"])
-    call_as_user(attempt).call(RenameOutput(f"{ROOT}/skims/a", f"{ROOT}/skims/b", False))
-    assert len(namespace.resolve_dataset([f"{ROOT}/skims"])) == 1
-
-
 @pytest.mark.parametrize(("failed_index", "expected_name"), [(0, "earlier-attempts/1/0/rows"), (1, "1/rows")])
 def test_file_stays_with_its_task_if_another_appends_no_bytes(model, failed_index, expected_name):
     base = (attempt := Attempt(model)).save_file("1/rows", task_index=0)
@@ -552,106 +546,10 @@ def test_tasks_may_save_equal_bytes_under_one_name(model, method, failed_index):
         attempt.save_file("1/config", task_index=failed_index, content_hash=1)
 
 
-def select_skims(model, identity=None):
-    return [file.path for file in model.core.context.namespace.resolve_dataset([f"{ROOT}/skims/*"], identity)]
-
-
 def append_to_output(attempt, name, task_index=None):
     base = attempt.model.core.context.namespace.get_output(f"{ROOT}/{name}")
     fields = {"size": base.size + 100, "task_index": task_index, "expected_content_id": base.content_id}
     return attempt.save_file(name, overwrite=True, **fields)
-
-
-def append_as_other_writer(attempt, name, writer_kind):
-    """Append as the user, or as a task of a new job that then completes."""
-    model, writer = attempt.model, call_as_user(attempt)
-    if writer_kind == "user":
-        return append_to_output(writer, name)
-    job_id = model.submit("/data/a", worker_count=1, runtime=10)
-    model.wait_for_state(job_id, "running")
-    writer.identity = Identity("demo", job_id=job_id)
-    output = append_to_output(writer, name, 0)
-    model.wait_for_state(job_id, "completed")
-    return output
-
-
-@pytest.mark.parametrize("writer_kind", [None, "user", "job"])
-def test_output_of_an_excluded_task_outside_the_job_directory_refuses_a_selection(model, writer_kind):
-    attempt, namespace = Attempt(model), model.core.context.namespace
-    outputs = [attempt.save_file(f"skims/{index}", task_index=index) for index in range(2)]
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
-    model.call(RetryJob("1", exclude=(namespace.resolve_dataset(["/data/a"])[1].path,)), USER)
-    model.wait_for_state(1, "completed")
-    if writer_kind:
-        append_as_other_writer(attempt, "skims/1", writer_kind)
-    with pytest.raises(ConflictError, match=r"task 1 of job 1 is excluded.*skims/1"):
-        select_skims(model)
-    call_as_user(attempt).call(RemoveOutput(outputs[1].path))
-    assert select_skims(model) == [outputs[0].path]
-
-
-@pytest.mark.parametrize("writer_kind", ["user", "job"])
-@pytest.mark.parametrize("resolution", ["rename", "replace", "complete"])
-def test_append_by_another_writer_keeps_a_partial_result_refused(model, writer_kind, resolution):
-    attempt, name = Attempt(model), "skims/rows"
-    attempt.save_file(name, task_index=0)
-    for _ in range(2):
-        output = append_as_other_writer(attempt, name, writer_kind)
-        with pytest.raises(ConflictError, match="job 1 is running"):
-            select_skims(model)
-        assert select_skims(model, attempt.identity) == [output.path]
-    if resolution == "rename":
-        name = "skims/accepted"
-        call_as_user(attempt).call(RenameOutput(output.path, f"{ROOT}/{name}", False))
-    elif resolution == "replace":
-        call_as_user(attempt).save_file(name, overwrite=True)
-    else:
-        attempt.report_state(JobState.COMPLETED)
-    assert select_skims(model) == [f"{ROOT}/{name}"]
-    assert append_as_other_writer(attempt, name, writer_kind).inherited_results == ()
-    assert select_skims(model) == [f"{ROOT}/{name}"]
-
-
-@pytest.mark.parametrize("absent_fields", [["is_job_result"], ["is_job_result", "renamed_at", "task_index"]])
-def test_output_of_an_earlier_release_outside_the_job_directory_refuses_a_selection(model, absent_fields):
-    output = (attempt := Attempt(model)).save_file("skims/a", task_index=0)
-    fields = {name: value for name, value in asdict(output).items() if name not in absent_fields}
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
-    model.core.context.apply(Output(**fields | {"renamed_at": model.now + 1}))
-    assert select_skims(model) == [output.path]
-    model.core.context.apply(Output(**fields))
-    with pytest.raises(ConflictError, match="job 1 is failed"):
-        select_skims(model)
-    call_as_user(attempt).call(RenameOutput(output.path, f"{ROOT}/skims/b", False))
-    assert select_skims(model) == [f"{ROOT}/skims/b"]
-
-
-@pytest.mark.parametrize("writer_kind", [None, "user", "job"])
-@pytest.mark.parametrize("options", [{"worker_count": 2}, {"files_per_task": 2}], ids=["shares", "tasks"])
-def test_output_from_before_the_exclusion_of_one_file_of_its_task_refuses_a_selection(
-    create_model, options, writer_kind
-):
-    model = create_model({"a": 4})
-    model.submit("/data/a", runtime=1000, **options)
-    attempt = Attempt(model)
-    for name, task_index in (("finished", 0), ("replaced", 1), ("stale", 1)):
-        attempt.save_file(f"skims/{name}", task_index=task_index)
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,), finished_tasks=encode_task_set([0]))
-    model.call(RetryJob("1", exclude=("/data/a/0003",)), USER)
-    attempt = Attempt(model)
-    attempt.save_file("skims/replaced", overwrite=True, task_index=1)
-    # A later retry must not refuse what the task has saved after the exclusion.
-    attempt = attempt.retry_tasks(1)
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.COMPLETED)
-    if writer_kind:
-        append_as_other_writer(attempt, "skims/stale", writer_kind)
-    with pytest.raises(ConflictError, match=r"task 1 of job 1 ran before the exclusion .*skims/stale"):
-        select_skims(model)
-    call_as_user(attempt).call(RemoveOutput(f"{ROOT}/skims/stale"))
-    assert select_skims(model) == [f"{ROOT}/skims/{name}" for name in ("finished", "replaced")]
 
 
 @pytest.mark.parametrize("task_index", [0, 1])
@@ -670,7 +568,7 @@ def test_task_that_has_lost_a_file_to_an_exclusion_does_not_extend_its_checkpoin
 def test_retry_runs_all_tasks_again_after_an_input_has_moved_aside(model, is_queued):
     attempt = Attempt(model)
     output = attempt.save_file("1/1/calibration", task_index=1)
-    reader_id = model.submit("/data/a", secondary=(output.path,), worker_count=2, runtime=1000)
+    reader_id = model.submit("/data/a", secondary=(output.path,), allow_incomplete=True, worker_count=2, runtime=1000)
     model.wait_for_state(reader_id, "running")
     model.sites["east"].runs.clear()
 
@@ -757,7 +655,7 @@ def test_task_extends_a_checkpoint_that_it_began_after_an_exclusion(create_model
 def test_retry_is_refused_while_a_job_runs_on_an_updated_file_of_its_task(model):
     (attempt := Attempt(model)).save_file("1/1/rows", task_index=1)
     output = append_to_output(call_as_user(attempt), "1/1/rows")
-    reader_id = model.submit(output.path, worker_count=1, runtime=1000)
+    reader_id = model.submit(output.path, worker_count=1, runtime=1000, allow_incomplete=True)
     model.wait_for_state(reader_id, "running")
     attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
     with pytest.raises(ConflictError, match=f"input of job {reader_id}"):
@@ -828,3 +726,42 @@ def test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer
     append_as_tasks(call_as_user(attempt), "rows", None)
     with pytest.raises(TaskOverwriteError, match="count twice"):
         append_as_tasks(attempt.retry_tasks(1), "rows", 1)
+
+
+@pytest.mark.parametrize(
+    ("name", "writers", "is_refused"),
+    [
+        ("1/a", [0], False),
+        ("1/a", [1], True),
+        ("1/a", [1, 0], True),
+        ("1/a", [1, None], True),
+        ("1/a", [None], False),
+        ("a", [1], False),
+    ],
+)
+def test_file_is_refused_by_its_name_if_it_has_data_of_an_unfinished_task(model, name, writers, is_refused):
+    attempt = Attempt(model)
+    for index in writers:
+        append_as_tasks(call_as_user(attempt) if index is None else attempt, name, index)
+    attempt.call(FinishTask(0, ()))
+    result = model.core.context.namespace.stat_path(f"{ROOT}/{name}").partial_result
+    assert bool(result and result.find_read_refusal(name, None)) == is_refused
+    assert not (result and result.find_read_refusal(name, 1))
+
+
+@pytest.mark.parametrize(
+    ("state", "name", "is_kept"), [("failed", "1/0/a", True), ("failed", "a", False), ("completed", "1/0/a", False)]
+)
+def test_record_of_an_unfinished_job_outlives_its_segment_while_it_has_files(model, state, name, is_kept):
+    (attempt := Attempt(model)).save_file(name, task_index=0)
+    model.sites["east"].runs.clear()
+    attempt.report_state(JobState(state))
+    context, segment = model.core.context, Segment(jobs=((model.state.jobs[1], model.state.job_statuses[1]),))
+    record = CatalogSegment("jobs", 0, 0, 99, SegmentKind.JOBS, -2 * JOB_HISTORY_RETENTION)
+    context.namespace.catalog.load_segment(record, segment)
+    for change in [record, *iterate_archivals(model.state, segment)]:
+        model.state.apply(change)
+    for change in expire_job_segments(model.state, context.namespace):
+        model.state.apply(change)
+    context.namespace.catalog.unload_segments([record])
+    assert (context.namespace.find_job(1) is not None, record.segment_id in model.state.segments) == (is_kept, False)

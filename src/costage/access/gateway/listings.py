@@ -20,7 +20,7 @@ async def send_listing(
         """Also return the path after which the next page starts, unless this is the last."""
         entries = client.fetch_entries(ListDirectory(path, start_after=start_after))
         page = list(itertools.islice(entries, MAX_LISTING_ENTRY_COUNT))
-        client.check_listing(path, page)
+        client.check_selection(path, page)
         return "".join(map(format_entry, page)).encode(), page[-1].sort_key if len(
             page
         ) == MAX_LISTING_ENTRY_COUNT else ""

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from costage.access.mount import abi
 from costage.access.mount.abi import Opcode
-from costage.access.mount.processes import get_exit_status, has_termination_signal
+from costage.access.mount.processes import get_exit_signal, has_termination_signal
 from costage.client.session import current_caller_check
 from costage.model import errors
 from costage.model.striping.tags import Buffer
@@ -256,7 +256,7 @@ class FuseChannel:
         include_caught = is_blocked_read or (request.opcode in _RESTARTABLE_OPCODES and self._is_revoked())
         # An exiting caller stays blocked, or /proc would lose its exit status before its FLUSH is handled.
         caller = request.thread_id
-        return has_termination_signal(caller, include_caught=include_caught) and get_exit_status(caller) is None
+        return has_termination_signal(caller, include_caught=include_caught) and get_exit_signal(caller) is None
 
 
 def _report_error(error: Exception) -> int:

@@ -55,14 +55,6 @@ class CriticalSections:
         process_ids = {get_process_id(thread_id), *list_ancestors(thread_id)} if sections else set()
         return [section for section in sections if section.process_ids & process_ids]
 
-    def list_lineage(self, thread_id: int) -> list[int]:
-        """Return the thread's process, and then its ancestors up to the outermost holder of a lock."""
-        process_ids = [get_process_id(thread_id), *list_ancestors(thread_id)]
-        holder_ids = set[int]().union(*(section.process_ids for section in self._list_sections(thread_id)))
-        while len(process_ids) > 1 and process_ids[-1] not in holder_ids:
-            process_ids.pop()
-        return process_ids
-
     def validate_reads(self, thread_id: int, fetch_content_id: Callable[[str], int | None]) -> None:
         """Raise if the thread's lock has lapsed, and an output that it read has changed."""
         for section in self._list_sections(thread_id):

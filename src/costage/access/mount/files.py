@@ -20,9 +20,9 @@ from costage.access.mount.critical_sections import CriticalSections
 from costage.access.mount.directory_locks import DirectoryLocks
 from costage.access.mount.locks import LockTable, decode_lock
 from costage.access.mount.nodes import Node, NodeTable
-from costage.access.mount.processes import get_process_id, is_shell, list_ancestors, list_sticky_input_sizes
+from costage.access.mount.processes import get_process_id, list_ancestors, list_sticky_input_sizes
 from costage.access.mount.reads import REQUESTER_HANDLE_ID, FileReads, Handle
-from costage.access.mount.refused_updates import RefusedUpdates
+from costage.access.mount.refused_updates import report_refused_update
 from costage.access.mount.spool import OutputSpool
 from costage.access.mount.tree import Tree, require_output_path
 from costage.client.read.context import expects_completion
@@ -32,7 +32,6 @@ from costage.client.session import REFUSAL_ERRORS, Session, current_caller_check
 from costage.client.worker_share import get_task_index
 from costage.model.errors import ConflictError, CostageError, PathNotFoundError, VersionConflictError
 from costage.model.paths import is_output_path
-from costage.model.processes import get_program_name
 from costage.model.records import Output
 from costage.protocol.incidents import record_incident
 from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
@@ -64,7 +63,6 @@ class OpenFiles:
         self._locks = LockTable(session, tree.is_job_input, self._save_unlocked_update)
         self.sections = CriticalSections(self._locks)
         self.directory_locks = DirectoryLocks(self._locks, self.sections)
-        self._refused_updates = RefusedUpdates(session, self._locks, self.sections)
         self._exclusive_task_indexes: dict[str, int | None] = {}
         """By an output's path, the task that last had an exclusive lock on it."""
         self._unflushed_nodes: dict[int, Node] = {}
@@ -83,17 +81,13 @@ class OpenFiles:
         return self.open_node(request, self._nodes.get_node(request.node_id), *abi.OPEN_IN.unpack_from(request.body))
 
     def open_node(self, request: FuseRequest, node: Node, flags: int) -> Reply:
-        if refusal := self._tree.aliases.resolve_path(node.path)[1]:
-            refuse_read(self._session, node.path, refusal)
         is_writable = bool(flags & (os.O_ACCMODE | os.O_TRUNC | os.O_CREAT))
-        is_read = is_output_path(node.path) and (not is_writable or _may_only_read(flags))
-        if is_read:
-            self._tree.refuse_partial_match(request.thread_id, node.entry)
-        if is_read and (refusal := self._tree.expansions.find_refusal(request.thread_id, node.path)):
-            refuse_read(self._session, node.path, refusal)
+        if flags & os.O_ACCMODE != os.O_WRONLY and not flags & os.O_TRUNC:
+            self._tree.refuse_partial_result(node)
         handle = self._handles[request.id] = self.reads.create_handle(request.thread_id, node, flags)
         worker_id, is_direct, handle.is_writable = handle.worker_id, handle.is_direct, is_writable
         handle.is_updater = flags & (os.O_ACCMODE | os.O_APPEND) == os.O_RDWR
+        handle.is_appender = flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY | os.O_APPEND
         with node.lock:
             node.handle_count += 1
         try:
@@ -103,14 +97,15 @@ class OpenFiles:
                 self._record_copy(request.thread_id, node)
             elif not is_output_path(node.path):
                 self.reads.open_archive_file(handle)
-            elif self._is_lock_file(request.thread_id, node):
-                is_direct = True  # The kernel would answer a read of an empty file itself.
-                self._stale_paths.pop(request.thread_id, None)
             else:
                 if node.spool:
                     self._check_spool(request.thread_id, node, node.spool)
-                else:
+                elif node.entry.size:
                     handle.source = self._open_for_reading(request.thread_id, node)
+                else:
+                    # A lock file is empty, and incomplete while another process has it open, so only a read is refused.
+                    is_direct = True  # The kernel would answer a read of an empty file itself.
+                    self._stale_paths.pop(request.thread_id, None)
                 self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=True)
                 if is_output_path(node.path):
                     remove_own_marker(node.path, get_task_index(worker_id), str(request.thread_id))
@@ -126,12 +121,6 @@ class OpenFiles:
             raise
         cache_flags = abi.FOPEN_DIRECT_IO * is_direct | abi.FOPEN_KEEP_CACHE * (not is_output_path(node.path))
         return [abi.OPEN_OUT.pack(request.id, cache_flags | abi.FOPEN_NOFLUSH * (not is_writable))]
-
-    def _is_lock_file(self, thread_id: int, node: Node) -> bool:
-        """`flock` reads nothing, and a shell leaves its `9> LOCK` incomplete while it runs and after a failure."""
-        has_content = node.is_complete and node.get_size() > 0
-        may_skip_source = is_output_path(node.path) and not (has_content or node.spool)
-        return may_skip_source and get_program_name(thread_id) == "flock"
 
     def _open_when_complete(self, path: str, open_version: Callable[[], _ResultT]) -> _ResultT:
         """Programs open a file before they lock it, and so find it between another holder's `fsync` and `close`."""
@@ -196,6 +185,21 @@ class OpenFiles:
         if source and source.node is not node and node.spool:
             node.spool.incomplete_source_sizes.add(source.node.get_size())
 
+    def refresh_appended_node(self, path: str) -> None:
+        """Call this before a lookup, so that an unsaved append hides nothing that another writer has saved since."""
+        node = self._nodes.find_node(path)
+        if not (node and node.is_being_written and (spool := node.spool) and spool.get_append_base() is not None):
+            return
+        handles = self._list_handles(node)
+        only_appends = all(handle.is_appender for handle in handles if handle.is_writable)
+        # The contenders for a lock each create its file, and get the latest content with the lock.
+        if not (only_appends or spool.was_written) or not spool.is_append_outdated(self._tree.fetch_content_id(path)):
+            return
+        if all(handle.is_writable for handle in handles) and spool.rebase_appends(only_appends=only_appends):
+            self._invalidate_pages(node)
+        else:
+            self._nodes.supersede_node(node, keep_inode_number=False)
+
     def _check_spool(self, thread_id: int, node: Node, spool: OutputSpool) -> None:
         """Send a reader to the saved version if `spool` lacks an acknowledged change."""
         if self._stale_paths.pop(thread_id, None) == node.path:
@@ -226,7 +230,7 @@ class OpenFiles:
         if self._stale_paths.get(thread_id) != path:
             return None
         del self._stale_paths[thread_id]
-        while not (entry := self._tree.fetch_entry(path)).is_directory:
+        while (entry := self._tree.fetch_entry(path)).size:
             source = self._open_input(path)
             if source.content_id == entry.content_id:
                 # The revalidation of a cached name is followed by a second lookup.
@@ -252,7 +256,7 @@ class OpenFiles:
                     self._nodes.supersede_node(node, keep_inode_number=not flags & (os.O_TRUNC | os.O_APPEND))
                     raise OSError(errno.ESTALE, f"the inode of {path} belongs to its readers")
                 seen_id = self.find_seen_version(request.thread_id, path, requires_read=bool(flags & os.O_APPEND))
-                spool = node.spool or self._create_spool(request.thread_id, node, flags, is_final=is_final)
+                spool = node.spool or self._create_spool(node, flags, is_final=is_final)
                 if seen_id is not None:
                     spool.require_base(seen_id, node.entry.content_id or ABSENT_CONTENT_ID)
                 if flags & os.O_TRUNC:
@@ -271,8 +275,8 @@ class OpenFiles:
             # With a second spool for the path, the unfinished one would later replace this writer's content.
             return bool(reader_ids) and not node.is_being_written
         if flags & os.O_APPEND:
-            # `tail -f` waits for appends, which change no byte that it has read.
-            reader_ids = [key for key in reader_ids if get_program_name(handles[key].opener_id) != "tail"]
+            # A reader that has got all of its version sees the appends, as `tail -f` expects.
+            reader_ids = [key for key in reader_ids if not handles[key].has_reached_end]
         else:
             # A database's reader keeps its lock, and agrees with its writers through other files, as SQLite's WAL does.
             reader_ids = [key for key in reader_ids if not self._locks.has_lock(key)]
@@ -281,7 +285,7 @@ class OpenFiles:
     def _list_handles(self, node: Node) -> list[Handle]:
         return [handle for handle in list(self._handles.values()) if handle.node is node]
 
-    def _create_spool(self, thread_id: int, node: Node, flags: int, *, is_final: bool) -> OutputSpool:
+    def _create_spool(self, node: Node, flags: int, *, is_final: bool) -> OutputSpool:
         """With `is_final` the kernel would not repeat a stale open."""
 
         def record_save(output: Output) -> None:
@@ -293,8 +297,6 @@ class OpenFiles:
         # The kernel passes O_CREAT only if its lookup found no file.
         if flags & os.O_CREAT and not node.entry.checksum:
             spool.create_content()
-            spool.is_lock_file = not flags & os.O_ACCMODE
-            spool.is_created_by_append = bool(flags & os.O_APPEND) and is_shell(thread_id)
         elif not flags & os.O_TRUNC and (flags & os.O_APPEND or is_final):
             self._open_when_complete(node.path, lambda: spool.load_latest_content(is_append=bool(flags & os.O_APPEND)))
         elif (is_placeholder and node.is_complete) or not flags & os.O_TRUNC:
@@ -315,6 +317,7 @@ class OpenFiles:
             return self.reads.read_requested_pages(request, offset, length)
         handle = self._handles[handle_id]
         node, handle.has_read = handle.node, True
+        handle.has_reached_end |= offset + length >= node.get_size()
         if handle.is_stale:
             raise OSError(errno.ESTALE, f"{node.path} changed between its open and its lock")
         if handle.section_generation != self.sections.generation and is_output_path(node.path):
@@ -382,7 +385,7 @@ class OpenFiles:
             try:
                 spool.save_checkpoint()
             except VersionConflictError:
-                self._refused_updates.report_conflict(node, spool, request.thread_id)
+                report_refused_update(self._session, self._locks.lease, node.path, spool)
                 raise
         return []
 
@@ -397,7 +400,7 @@ class OpenFiles:
             # Shells ignore the result of `close`, and an exiting process cannot receive it.
             record_incident("output_failed", str(error), get_task_index(self._handles[handle_id].worker_id))
             if spool and isinstance(error, VersionConflictError):
-                self._refused_updates.report_conflict(self._handles[handle_id].node, spool, request.thread_id)
+                report_refused_update(self._session, self._locks.lease, self._handles[handle_id].node.path, spool)
             raise
         finally:
             self._locks.release_locks(self._nodes.get_node(request.node_id), owner_id=owner_id)
@@ -411,7 +414,7 @@ class OpenFiles:
                 _logger.error("costage: %s", error)
                 if not isinstance(error, VersionConflictError):
                     return False
-                self._refused_updates.report_conflict(node, spool)
+                report_refused_update(self._session, self._locks.lease, node.path, spool)
         return True
 
     def get_lock(self, request: FuseRequest) -> Reply:
@@ -429,8 +432,6 @@ class OpenFiles:
             return []
         handle = self._handles[lock.handle_id]
         handle.has_locked = True
-        if node.spool:
-            node.spool.was_lock_granted = True
         follows_other_task = self._exclusive_task_indexes.get(node.path, node.task_index) != node.task_index
         is_replaced = latest_id not in (None, node.get_base_id())
         may_be_stale = is_replaced or follows_other_task or not self._nodes.is_current(node)

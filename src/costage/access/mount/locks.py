@@ -92,8 +92,6 @@ class LockTable:
 
     def _retain_lock(self, lock: FileLock) -> None:
         self._close_deadlines[lock] = time.monotonic() + _CLOSE_TIMEOUT
-        if spool := lock.node.spool:
-            spool.record_unlock()
         if lock.node not in self._monitored_nodes:
             self._monitored_nodes.add(lock.node)
             threading.Thread(target=self._release_after_save, args=[lock.node], daemon=True).start()

@@ -17,11 +17,9 @@ from costage.access.mount.abi import Feature, Opcode
 from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.callers import Callers
 from costage.access.mount.channel import FuseChannel, FuseRequest, Handler, Reply, open_device
-from costage.access.mount.exit_status import pending_saves
 from costage.access.mount.files import OpenFiles
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache
-from costage.access.mount.processes import get_process_id
 from costage.access.mount.reads import FileReads
 from costage.access.mount.tasks import follow_task_starts
 from costage.access.mount.tree import Tree
@@ -30,7 +28,7 @@ from costage.client.queries import run_query
 from costage.client.read.budget import MOUNT_BUDGET, set_min_default_budget
 from costage.client.read.file import announce_files
 from costage.client.reservation_monitor import get_monitor
-from costage.model.errors import ConflictError, PathNotFoundError
+from costage.model.errors import PathNotFoundError
 from costage.model.linux import get_cached_file_identity
 from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
 from costage.model.processes import get_program_name
@@ -48,8 +46,6 @@ class _Listing(NamedTuple):
     entries: list[Entry]
     thread_id: int | None
     """The thread whose lookups `entries` may answer."""
-    refusal: ConflictError | None
-    """Raised after the last entry."""
     fetched_at: float
 
 
@@ -67,7 +63,6 @@ def serve_mount(
     monitor.start_mount_heartbeat()
     set_min_default_budget(MOUNT_BUDGET)
     page_cache = PageCache(directory)
-    pending_saves.is_awaited_by_supervisor = bool(shares)
     nodes, identity = NodeTable(), run_query(client.session, GetIdentity(), "/")
     tree = Tree(client, nodes)
     for path in (f"{OUTPUT_ROOT}/{identity.user}", *output_directories):
@@ -154,8 +149,6 @@ class _Operations:
 
     def _describe_space(self, request: FuseRequest) -> Reply:
         """Report the scratch space, which limits the size of an output."""
-        if get_process_id(request.thread_id) == os.getppid():
-            pending_saves.wait_for_saves()  # A supervisor asks after each command, and then checks its outputs.
         space = os.statvfs(tempfile.gettempdir())
         counts = space.f_blocks, space.f_bfree, space.f_bavail, space.f_files, space.f_ffree
         return [abi.STATFS_OUT.pack(*counts, space.f_bsize, _MAX_NAME_LENGTH, space.f_frsize)]
@@ -170,8 +163,7 @@ class _Operations:
         path, fetched_at = self._get_child_path(request), time.monotonic()
         if request.thread_id == self._page_cache.requester_id and (node := self._nodes.find_node(path)):
             return [self._encode_entry(self._nodes.record_lookup(node.entry, node.confirmed_at))]
-        if is_output_path(path) and not self._tree.is_job_input(path):
-            self._tree.expansions.record_visit(request.thread_id, path)
+        self._files.refresh_appended_node(path)
         try:
             if not (entry := self._files.reopen_stale_path(request.thread_id, path)):
                 entry = self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
@@ -179,7 +171,6 @@ class _Operations:
                     return [self._encode_entry(self._nodes.repeat_lookup(node))]
         except PathNotFoundError:
             self._files.sections.record_version(request.thread_id, path, ABSENT_CONTENT_ID, was_read=False)
-            self._tree.expansions.record_visit(request.thread_id, path, has_failed=True)
             raise
         return [self._encode_entry(self._nodes.record_lookup(entry, fetched_at))]
 
@@ -227,7 +218,7 @@ class _Operations:
         return [value if size_limit else abi.SIZE_OUT.pack(len(value))]
 
     def _open_directory(self, request: FuseRequest) -> Reply:
-        self._tree.refuse_placeholder((node := self._nodes.get_node(request.node_id)).path)
+        node = self._nodes.get_node(request.node_id)
         self._files.directory_locks.record_open(request.id, node, request.thread_id)
         return [abi.OPEN_OUT.pack(request.id, 0)]
 
@@ -235,19 +226,11 @@ class _Operations:
         handle_id, first_index, remaining_size = abi.TRANSFER_IN.unpack_from(request.body)
         directory = self._nodes.get_node(request.node_id)
         if first_index == 0 or handle_id not in self._listings:
-            is_listing_program = (program := get_program_name(request.thread_id)) in _LISTING_PROGRAMS
-            allow_incomplete = is_listing_program or program == "rm"
+            thread_id = request.thread_id if get_program_name(request.thread_id) in _LISTING_PROGRAMS else None
             fetched_at = time.monotonic()
-            children, refusal = self._tree.list_with_aliases(
-                request.thread_id, directory.path, allow_incomplete=allow_incomplete
-            )
-            self._tree.expansions.record_visit(request.thread_id, directory.path, has_failed=bool(refusal))
-            entries = [Entry("."), Entry(".."), *children]
-            thread_id = request.thread_id if is_listing_program else None
-            self._listings[handle_id] = _Listing(entries, thread_id, refusal, fetched_at)
-        (entries, _, refusal, fetched_at), records = self._listings[handle_id], []
-        if refusal and first_index >= len(entries):
-            raise refusal
+            entries = [Entry("."), Entry(".."), *self._tree.list_directory(directory.path)]
+            self._listings[handle_id] = _Listing(entries, thread_id, fetched_at)
+        (entries, _, fetched_at), records = self._listings[handle_id], []
         for index in range(first_index, len(entries)):
             name = posixpath.basename(entries[index].path).encode()
             padded_name = name + bytes(-len(name) % 8)

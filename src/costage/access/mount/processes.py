@@ -14,7 +14,6 @@ from costage.model.processes import (
     iterate_process_tree,
     list_process_directory,
     read_named_fields,
-    read_process_link,
     read_stat_fields,
 )
 
@@ -22,17 +21,12 @@ _PF_EXITING = 4
 _TERMINATION_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
 _TERMINATION_MASK = sum(1 << (number - 1) for number in _TERMINATION_SIGNALS)
 _SCAN_LOCK_TIMEOUT = 2.0
-_SHELLS = ("sh", "bash", "dash", "ash", "busybox", "zsh", "ksh", "ksh93", "mksh", "csh", "tcsh", "fish")
 
 _scan_lock = threading.Lock()
 
 
 def get_process_id(thread_id: int) -> int:
     return int(read_named_fields(thread_id, "status").get(b"Tgid", thread_id))
-
-
-def is_shell(process_id: int) -> bool:
-    return os.path.basename(read_process_link(process_id, "exe")) in _SHELLS
 
 
 def has_termination_signal(thread_id: int, *, include_caught: bool) -> bool:
@@ -43,16 +37,10 @@ def has_termination_signal(thread_id: int, *, include_caught: bool) -> bool:
     return bool((own | shared) & ~blocked & ~caught & _TERMINATION_MASK)
 
 
-def is_in_signal_mask(process_id: int, mask_name: bytes, signal_number: int) -> bool:
-    return bool(int(read_named_fields(process_id, "status").get(mask_name, b"0"), 16) & 1 << (signal_number - 1))
-
-
-def get_exit_status(thread_id: int) -> int | None:
-    """Return the exit status of a thread that is exiting, minus the signal number if it was killed, or else None."""
+def get_exit_signal(thread_id: int) -> int | None:
+    """Return the number of the signal that is killing the thread, 0 if it exits by itself, or None if it runs on."""
     fields = read_stat_fields(thread_id)
-    if not int(fields.get(9, 0)) & _PF_EXITING:
-        return None
-    return os.waitstatus_to_exitcode(int(fields[52]))
+    return os.WTERMSIG(int(fields[52])) if int(fields.get(9, 0)) & _PF_EXITING else None
 
 
 def list_ancestors(process_id: int) -> list[int]:

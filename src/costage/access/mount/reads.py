@@ -35,7 +35,10 @@ class Handle:
     """It was opened to read, and to write in place."""
     section_generation: int = 0
     """That of the critical sections at its latest read."""
+    is_appender: bool = False
+    """It was opened only to append."""
     has_read: bool = False
+    has_reached_end: bool = False
     has_locked: bool = False
     is_stale: bool = False
     """It has acquired a lock, but cannot get the content that the previous holder left."""
@@ -88,7 +91,7 @@ class FileReads:
         if spool := node.spool:
             return [spool.read_data(offset, length)]
         if (source := node.locked_source or handle.source) is None:
-            if node.is_complete and not node.entry.size:
+            if (node.is_complete or self._session.allow_incomplete) and not node.entry.size:
                 return []
             refuse_read(self._session, node.path, build_incomplete_error(node.path))
         self.cache_policy.record_read(request.thread_id, handle.is_direct, offset, length, node.entry.size)

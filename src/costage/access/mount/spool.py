@@ -2,7 +2,6 @@
 
 import copy
 import errno
-import logging
 import os
 import shutil
 import tempfile
@@ -10,18 +9,15 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 
-from costage.access.mount.exit_status import CAN_READ_EXIT_STATUS, pending_saves, wait_for_exit_status
 from costage.access.mount.writers import CloseAction, Writers
 from costage.client.queries import run_query
 from costage.client.read.file import InputFile
 from costage.client.session import Session
 from costage.client.worker_share import current_worker
 from costage.client.write.updates import UpdateUploader
-from costage.model.errors import CostageError, VersionConflictError
-from costage.model.linux import open_pidfd
-from costage.model.paths import LOCK_NAME
+from costage.model.errors import VersionConflictError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
@@ -29,8 +25,6 @@ from costage.protocol.unfinished_outputs import mark_output, remove_own_marker, 
 from costage.protocol.user_api import ABSENT_CONTENT_ID, RenameOutput, StatPath
 
 _RECENT_SAVE_COUNT = 16
-
-_logger = logging.getLogger(__name__)
 
 
 class OutputSpool:
@@ -53,15 +47,10 @@ class OutputSpool:
         """The content has changed, and the last writer has not closed the file yet."""
         self.is_discarded = False
         """Some content is lost, so nothing more is saved."""
-        self.is_unlinked = self.was_locked = self.was_lock_granted = False
-        self.is_lock_file = False
-        """It was created without write access, as `flock` does."""
-        self.is_created_by_append = False
+        self.is_unlinked = self.was_locked = False
         self.has_checkpoint = False
         """The version that this spool last saved is incomplete."""
         self.has_author_seen_sticky_bit = self.is_conflict_reported = False
-        self.has_unlocked_changes = False
-        """A lock was released after changes that are not saved yet."""
         self.created_at = time.time()
         self.incomplete_source_sizes: set[int] = set()
         """The sizes of the incomplete files that a writer was reading. Content of such a size counts as a copy."""
@@ -110,9 +99,6 @@ class OutputSpool:
     def is_supervised(self) -> bool:
         """Whether a failed save or a failed writer fails a job."""
         return self._session.job_id is not None or INCIDENT_FILE_VARIABLE in os.environ
-
-    def record_unlock(self) -> None:
-        self.has_unlocked_changes = self._has_unsaved_changes
 
     def is_base_replaced(self, fetch_content_id: Callable[[str], int | None]) -> bool:
         """Return whether the saved version has changes that this content lacks. Waits for a running save."""
@@ -167,6 +153,29 @@ class OutputSpool:
                 os.dup2(file.fileno(), self._file.fileno(), inheritable=False)
                 self._uploader = uploader
             return True
+
+    def is_append_outdated(self, latest_id: int | None) -> bool:
+        """Return whether the content extends a version that another writer has since replaced by `latest_id`."""
+        uploader = self._uploader
+        if self.get_append_base() is None or latest_id == uploader.rebased_id:
+            return False
+        return (uploader.has_diverged or latest_id != self.get_base_id()) and not self.has_saved_version(latest_id)
+
+    def rebase_appends(self, *, only_appends: bool) -> bool:
+        """Move the unsaved appends to the end of the latest version, as their save would. Return whether that worked.
+
+        `only_appends` tells that no descriptor can read the content or write in place.
+        """
+        with self._lock, tempfile.TemporaryFile(prefix="costage-") as file:
+            if self.get_append_base() is None or not self._uploader.rebase_appends(self._file.fileno(), file):
+                return False
+            os.dup2(file.fileno(), self._file.fileno(), inheritable=False)
+            self._uploader.has_outdated_readers = self._was_read or not only_appends
+            return True
+
+    @property
+    def was_written(self) -> bool:
+        return self._was_written
 
     def create_content(self) -> None:
         """Start an output that did not exist at its lookup. An exclusive creation has a check of its own."""
@@ -226,6 +235,8 @@ class OutputSpool:
     def _change_content(self, *, is_append: bool = False) -> Iterator[None]:
         with self._lock, self._discard_on_error():
             if self._looks_complete:
+                # Only an append may be merged with another writer's version, which this save would mark incomplete.
+                self._uploader.is_append_only &= is_append
                 self._save_version(is_complete=False, accepts_appends=is_append)
             self._record_change()
             self._was_written = True
@@ -244,13 +255,10 @@ class OutputSpool:
         if self.is_discarded:
             raise OSError(errno.EIO, f"{self._uploader.path}: an earlier write failed, or its writer was killed")
 
-    def _save_version(
-        self, *, is_complete: bool, accepts_appends: bool = False, awaits_exit_status: bool = False
-    ) -> None:
+    def _save_version(self, *, is_complete: bool, accepts_appends: bool = False) -> None:
         if not self.is_unlinked:
             current_worker.set(self._worker_id)  # A refused save fails that worker's task.
             self._uploader.accepts_appends = accepts_appends
-            self._uploader.awaits_exit_status = awaits_exit_status
             if not (self.was_locked and self.get_base_id() == ABSENT_CONTENT_ID):
                 output = self._uploader.save_file(self._file.fileno(), is_complete=is_complete)
             elif created_output := self._create_locked_output(is_complete=is_complete):
@@ -263,7 +271,7 @@ class OutputSpool:
             if (is_complete or accepts_appends) and not self.has_diverged:
                 self._uploader.set_base(output.content_id, output.size)
         self._has_unsaved_changes, self._looks_complete, self.is_replacement = False, is_complete, False
-        self.has_checkpoint, self.has_unlocked_changes = not is_complete, False
+        self.has_checkpoint = not is_complete
         self.has_author_seen_sticky_bit &= self.has_checkpoint
 
     def _create_locked_output(self, *, is_complete: bool) -> Output | None:
@@ -291,18 +299,9 @@ class OutputSpool:
             if self._has_unsaved_changes:
                 self._save_version(is_complete=False, accepts_appends=accepts_appends)
 
-    def _is_created_only_for_locking(self) -> bool:
-        # Only the name distinguishes a lock file from a result whose writer has locked it and failed.
-        if self._was_written or (self.was_lock_granted and not LOCK_NAME.search(self._uploader.path)):
-            return False
-        return self.is_lock_file or (self.is_created_by_append and self.was_locked and not self.writers.is_redirection)
-
     def handle_close(self, thread_id: int, file_identity: tuple[int, int]) -> None:
         # A killed process must not wait for the lock, which a save holds for as long as the site is isolated.
         action = self.writers.classify_close(thread_id, file_identity, is_shared=self.writer_count > 1)
-        # The failed creator of a lock file leaves no partial content, and the next process must be able to open it.
-        if action is CloseAction.LEAVE_INCOMPLETE and self._is_created_only_for_locking():
-            action = CloseAction.COMPLETE
         match action:
             case CloseAction.DISCARD:
                 self.is_discarded |= self.is_unfinished
@@ -312,47 +311,10 @@ class OutputSpool:
                 with self._lock, self._discard_on_error():
                     if self.is_unfinished:
                         is_copy = self._is_marked_incomplete or self.get_size() in self.incomplete_source_sizes
-                        if action is CloseAction.COMPLETE and not is_copy:
-                            self._complete_output(thread_id)
-                        else:
-                            self._save_version(is_complete=False)
+                        self._save_version(is_complete=action is CloseAction.COMPLETE and not is_copy)
                         self.is_unfinished = self._is_locked_update = self._is_marked_incomplete = False
                         if action is CloseAction.COMPLETE and is_copy:
                             unmark_output(self._uploader.path, self._uploader.marker_index)
-
-    def _complete_output(self, thread_id: int) -> None:
-        may_wait = CAN_READ_EXIT_STATUS and (pending_saves.is_awaited_by_supervisor or not self.is_supervised)
-        if may_wait and not self.is_unlinked and (process_id := self.writers.find_finalizing_interpreter(thread_id)):
-            with ExitStack() as stack:
-                stack.callback(os.close, descriptor := open_pidfd(process_id))
-                is_append, is_replacement = self.get_append_base() is not None, self.get_base_id() is None
-                self._save_version(is_complete=False, accepts_appends=is_append, awaits_exit_status=True)
-                if not self.has_diverged:
-                    arguments = process_id, descriptor, self._saved_content_ids[-1], is_replacement
-                    pending_saves.start_save(lambda: self._save_after_exit(*arguments))
-                    stack.pop_all()
-                    return
-        self._save_version(is_complete=True)
-
-    def _save_after_exit(self, process_id: int, process_descriptor: int, content_id: int, is_replacement: bool) -> None:
-        exit_status = wait_for_exit_status(process_id, process_descriptor)
-        os.close(process_descriptor)
-        with self._lock:
-            if self.is_unfinished or self._saved_content_ids[-1] != content_id:
-                return  # Another writer has continued the content.
-            self._uploader.set_base(content_id, self.get_size())
-            self._uploader.is_append_only = False
-            self._uploader.record_change()
-            try:
-                self._save_version(is_complete=not exit_status)
-            except CostageError as error:
-                self.is_discarded = True
-                if not isinstance(error, VersionConflictError):
-                    return _logger.error("costage: %s stays incomplete: %s", self._uploader.path, error)
-            if not exit_status:
-                remove_own_marker(self._uploader.path, self._uploader.marker_index, self._uploader.marker_id)
-                if is_replacement:
-                    unmark_output(self._uploader.path, self._uploader.marker_index)
 
     @contextmanager
     def change_name(self, new_path: str | None) -> Iterator[None]:

@@ -8,27 +8,21 @@ import time
 from collections.abc import Iterator
 from typing import TypeVar
 
-from msgspec.structs import replace
-
-from costage.access.mount.aliases import Aliases
-from costage.access.mount.glob_expansions import GlobExpansions
-from costage.access.mount.nodes import NodeTable
+from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.recall_ahead import RecallPredictor
 from costage.access.mount.spool import OutputSpool
-from costage.access.mount.unfinished_jobs import UnfinishedJobs
 from costage.client.client import Client
 from costage.client.queries import run_query
 from costage.client.reservation_monitor import refuse_read
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT
-from costage.model.errors import ConflictError, CostageError, PathNotFoundError, UnavailableError
-from costage.model.paths import EARLIER_ATTEMPTS_NAME, is_output_path, is_within
+from costage.model.errors import CostageError, PathNotFoundError, UnavailableError
+from costage.model.paths import is_output_path, is_within
 from costage.protocol.rpc_base import Request
 from costage.protocol.unfinished_outputs import unmark_output
 from costage.protocol.upload_api import CheckOutputName
 from costage.protocol.user_api import (
     ABSENT_CONTENT_ID,
     MAX_LOCATE_PATH_COUNT,
-    DiscardResult,
     Entry,
     LocatedFile,
     LocateFiles,
@@ -51,9 +45,6 @@ def require_output_path(path: str) -> None:
 
 class Tree:
     def __init__(self, client: Client, nodes: NodeTable) -> None:
-        self.aliases = Aliases()
-        self.expansions = GlobExpansions(client, self.aliases)
-        self._unfinished_jobs = UnfinishedJobs(client, self.aliases, self.expansions)
         self._client = client
         self._nodes = nodes
         self._local_directories: set[str] = set()
@@ -99,7 +90,7 @@ class Tree:
                 _logger.warning("costage: still waiting: %s", error)
 
     def fetch_entry(self, path: str) -> Entry:
-        return replace(self._client.stat(self.aliases.resolve_path(path)[0]), path=path)
+        return self._client.stat(path)
 
     def fetch_content_id(self, path: str) -> int | None:
         try:
@@ -114,18 +105,10 @@ class Tree:
             return entry
         if node and node.entry.is_directory and not is_output_path(path):
             return self._confirm_entry(node.entry)
-        if self.aliases.is_alias(path):
-            with contextlib.suppress(PathNotFoundError):
-                self._client.stat(path)
-                self.aliases.remove_alias(path)  # It would hide that output.
-        if self._unfinished_jobs.is_in_job_alias(path):
-            return self._unfinished_jobs.stat_aliased_path(path)
         try:
             return self.fetch_entry(path)
         except PathNotFoundError:
-            # Without a placeholder, `*/*/result` would skip an unfinished job that has not saved that name.
-            is_known = path in self._local_directories or self.aliases.resolve_path(path)[1]
-            if not (is_known or self._unfinished_jobs.find_empty_directory_refusal(path)):
+            if path not in self._local_directories:
                 raise
             return Entry(path, is_directory=True)
 
@@ -147,74 +130,22 @@ class Tree:
     def is_job_input(self, path: str) -> bool:
         return path in self._input_entries
 
-    def refuse_placeholder(self, directory: str) -> None:
-        true_path, refusal = self.aliases.resolve_path(directory)
-        jobs = self._unfinished_jobs
-        if refusal and not (jobs.is_in_job_alias(directory) or jobs.list_finished_entries(true_path)):
-            try:
-                self.fetch_entry(directory)
-            except PathNotFoundError:
-                refuse_read(self._client.session, directory, refusal)
+    def refuse_partial_result(self, node: Node) -> None:
+        """The mount cannot see a shell's pattern, so any file of another, unfinished job may be one of its matches."""
+        result, session = node.entry.partial_result, self._client.session
+        if result and not (session.allow_incomplete or node.is_being_written) and result.job_id != session.job_id:
+            refuse_read(session, node.path, result.build_error(node.path))
 
-    def list_directory(self, path: str, *, allow_incomplete: bool = False) -> list[Entry]:
+    def list_directory(self, path: str) -> list[Entry]:
         entries = [Entry(directory, is_directory=True) for directory in list(self._local_directories)]
         # Collected first: an output that is saved meanwhile would be in neither list.
         nodes = self._nodes.list_nodes(path) if is_output_path(path) else []
         unsaved_entries = [node.entry for node in nodes if node.is_being_written]
-        true_path, refusal = self.aliases.resolve_path(path)
         with contextlib.suppress(PathNotFoundError):
-            saved_entries = self._client.list_directory(true_path)
-            entries += [replace(entry, path=path + entry.path.removeprefix(true_path)) for entry in saved_entries]
-        if not (allow_incomplete or refusal):
-            # The mount cannot tell where a search began, and one of the user's directory must not enter this one.
-            # A file that this job shares with another unfinished one gets an alias instead.
-            job_id = self._client.session.job_id
-            checked_entries = (
-                each for each in entries if each.partial_result and job_id not in each.partial_result.writer_job_ids
-            )
-            self._client.check_listing(path.removesuffix(f"/{EARLIER_ATTEMPTS_NAME}"), checked_entries)
+            entries += self._client.list_directory(path)
         self._recall_predictor.record_listing(path, entries)
         children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
         return [self._input_entries.get(entry.path, entry) for entry in children.values()]
-
-    def list_with_aliases(
-        self, thread_id: int, path: str, *, allow_incomplete: bool
-    ) -> tuple[list[Entry], ConflictError | None]:
-        """Return the entries of `path` or, if their selection is refused, their aliases and the refusal."""
-        jobs = self._unfinished_jobs
-        if jobs.is_in_job_alias(path):
-            return [] if allow_incomplete else jobs.list_finished_entries(path), None
-        try:
-            entries = self.list_directory(path, allow_incomplete=allow_incomplete)
-        except ConflictError as refusal:
-            entries = self.list_directory(path, allow_incomplete=True)
-            return self.aliases.add_aliases(entries, refusal), refusal
-        if allow_incomplete:
-            return entries, None
-        self.expansions.record_search(thread_id, path)
-        true_path, alias_refusal = self.aliases.resolve_path(path)
-        if alias_refusal:
-            names = {posixpath.basename(entry.path) for entry in jobs.list_finished_entries(true_path)}
-            paths = {f"{path}/{name}" for name in names}.difference(entry.path for entry in entries)
-            return entries + [Entry(each, is_directory=True) for each in sorted(paths)], None
-        if not entries and (job_refusal := jobs.find_empty_directory_refusal(path)):
-            return self.aliases.add_aliases(jobs.list_finished_entries(path), job_refusal), job_refusal
-        return entries + jobs.list_extra_entries(thread_id, path, entries) + self._add_file_aliases(path, entries), None
-
-    def refuse_partial_match(self, thread_id: int, entry: Entry) -> None:
-        """Raise if a search may have found `entry`, and an unfinished job has saved it outside its directory."""
-        is_partial = entry.partial_result and entry.partial_result.is_outside_job_directory
-        if is_partial and (directory := self.expansions.find_searched_directory(thread_id, entry.path)):
-            self._client.check_selection(directory, [entry])
-
-    def _add_file_aliases(self, path: str, entries: list[Entry]) -> list[Entry]:
-        """Return an alias for each file of an unfinished job, which has not refused the listing of `path`."""
-        aliases, used_paths = [], {entry.path for entry in entries if ".unfinished" in entry.path}
-        for entry in () if self._client.session.allow_incomplete else entries:
-            result = entry.partial_result
-            if result and result.is_outside_job_directory and result.job_id != self._client.session.job_id:
-                aliases += self.aliases.add_aliases([entry], result.build_error(path), used_paths)
-        return aliases
 
     def recall_next_files(self, opened_path: str) -> None:
         if paths := self._recall_predictor.record_open(opened_path):
@@ -235,34 +166,24 @@ class Tree:
                 self._permanent_directories.add(path)
             path = posixpath.dirname(path)
 
-    def _require_changeable(self, path: str) -> None:
-        require_output_path(path)
-        true_path, refusal = self.aliases.resolve_path(path)
-        if refusal:  # A glob that matches the alias may not match the true name.
-            raise ConflictError(f"cannot change {path}: use its true name {true_path}, because {refusal}")
-
     def make_directory(self, path: str) -> None:
-        self._require_changeable(path)
+        require_output_path(path)
         self._send_request(CheckOutputName(path, overwrite=False))
         self.keep_directory(path)
 
     def remove_directory(self, path: str) -> None:
-        if self._unfinished_jobs.is_in_job_alias(path):
-            return  # `rm -r *` removes the job's directory by its true name.
-        self._require_changeable(path)
+        require_output_path(path)
         self._require_empty(path)
-        if self._unfinished_jobs.find_empty_directory_refusal(path):
-            self._send_request(DiscardResult(path))
         self._local_directories.discard(path)
         self.keep_directory(posixpath.dirname(path))
         self._nodes.remove_path(path)
 
     def _require_empty(self, path: str) -> None:
-        if self.list_directory(path, allow_incomplete=True):
+        if self.list_directory(path):
             raise OSError(errno.ENOTEMPTY, f"{path} is not empty")
 
     def remove_file(self, path: str, expected_content_id: int | None) -> None:
-        self._require_changeable(path)
+        require_output_path(path)
         session = self._client.session
         request = RemoveOutput(path, expected_content_id, session.get_task_index(), session.get_run_index())
         with self._nodes.lock_paths(path), self._change_name(path, None) as spool:
@@ -272,14 +193,18 @@ class Tree:
             self._nodes.remove_path(path)
 
     def rename_path(self, path: str, new_path: str, overwrite: bool, expected_target_id: int | None) -> None:
-        self._require_changeable(path)
-        self._require_changeable(new_path)
+        require_output_path(path)
+        require_output_path(new_path)
         if is_within(new_path, path):
             raise OSError(errno.EINVAL, f"{new_path} is inside {path}")
         node = self._nodes.find_node(path)
         entry = node.entry if node else self.stat_path(path)
         if entry.is_directory:
             self._require_empty(new_path)
+            with contextlib.suppress(PathNotFoundError):
+                self._client.list_complete_directory(path, recursive=True)
+        elif node:
+            self.refuse_partial_result(node)  # Under its new name, the file would pass for a whole result.
         self._move_entry(entry, new_path, overwrite, expected_target_id)
 
     def _move_entry(self, entry: Entry, new_path: str, overwrite: bool, expected_target_id: int | None = None) -> None:

@@ -165,7 +165,7 @@ class OutputNames:
             check_output_name(context.namespace, context.state, Identity(user), normalize_path(path), False)
         except (OSError, UsageError):
             path = f"{user_directory}/earlier-attempt-{output.content_id:016x}-{posixpath.basename(path)[:200]}"
-        self._move_output(now, replace(output, is_job_result=False, inherited_results=()), path)
+        self._move_output(now, output, path)
 
     def _move_output(self, now: float, output: Output, new_path: str) -> None:
         self._context.apply(replace(output, path=new_path, renamed_at=now))
@@ -316,9 +316,6 @@ class OutputNames:
             record_removed_results(self._context, now, identity, [output])
         if replaced:
             self.retire_output(now, identity, replaced)
-        if identity.job_id is None or identity.job_id != output.job_id:
-            results = tuple(run for run in output.inherited_results if run.job_id == identity.job_id)
-            output = replace(output, is_job_result=False if output.job_id else None, inherited_results=results)
         self._move_output(now, output, new_path)
         self._record_discards(now, identity, [output.path])
 

@@ -34,7 +34,6 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.identity import Identity
-from costage.model.jobs import JobKind
 from costage.model.paths import normalize_path
 from costage.model.placement import OUTPUT_SITE_COUNT, derive_request_key
 from costage.model.records import (
@@ -314,8 +313,6 @@ class UploadManager:
             ),
             task_runs=derive_task_runs(context, output, base, has_own_data=is_changed) if base else (),
             content_hash=request.spec.content_hash,
-            is_job_result=job.spec.kind is JobKind.COMPUTE if job else None,
-            inherited_results=context.namespace.derive_inherited_results(base, output.job_id) if base else (),
             first_run_index=find_first_run(identity, request.spec.task_index, request.spec.run_index, base),
         )
         if replaced and is_equal and not (base or upload.is_staged):

@@ -71,6 +71,7 @@ def _wait_for_stale_sites(config: ClusterConfig, has_changed_files: bool) -> Non
 @click.argument("file", type=click.File("rb"))
 @add_config_option
 @click.option("--prefix", metavar="PATH", default="", help="A directory to put before every path.")
+@click.option("--columns", metavar="NAME,...", help="The columns of every row of a table, such as path,size,-,adler32.")
 @click.option("--namespace", type=click.File("rb"), help="For a CTA dump: a table with the columns diskId and path.")
 @click.option(
     "--algorithm", help="adler32, md5 or sha256, for checksums that name none. By default the length decides."
@@ -88,6 +89,7 @@ def import_catalog(
     file: BinaryIO,
     config_path: Path,
     prefix: str,
+    columns: str | None,
     namespace: BinaryIO | None,
     algorithm: str | None,
     adler32_radix: int,
@@ -118,7 +120,7 @@ def import_catalog(
                 disk_paths = DiskPaths(_read_lines(namespace, encoding, report_progress))
         options = DumpOptions(prefix, algorithm, adler32_radix == 10, adler32_seed == 0, disk_paths)
         with _name_file_in_errors(file):
-            unit, rows = read_rows(_read_lines(file, encoding, report_progress))
+            unit, rows = read_rows(_read_lines(file, encoding, report_progress), columns.split(",") if columns else ())
             files = SortedFiles(convert_rows(unit, rows, options), unit)
             if not dry_run:
                 result = asyncio.run(register_sorted_files(config, files, report_progress, replace_all))

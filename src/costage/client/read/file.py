@@ -204,6 +204,12 @@ class InputFile(io.BufferedIOBase):
         # A job's dataset has an incomplete output only if the user asked for it.
         if not (file.is_complete or file.is_reserved or self._session.allow_incomplete):
             call.raise_failure(build_incomplete_error(self.name))
+        if (
+            (result := file.partial_result)
+            and not self._session.allow_incomplete
+            and (refusal := result.find_read_refusal(self.name, self._session.job_id))
+        ):
+            call.raise_failure(refusal)
         file.announce_wait()
         if self._state:
             self._context.leases.remove_lease(id(self))

@@ -24,7 +24,7 @@ from costage.model.paths import is_output_path
 from costage.model.striping.geometry import Layout
 from costage.model.units import format_duration
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
-from costage.protocol.user_api import LocatedFile, LocateFiles, Locations, OutputLease
+from costage.protocol.user_api import LocatedFile, LocateFiles, Locations, OutputLease, PartialResult
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile, SourceReplica
 
@@ -53,6 +53,7 @@ class RemoteFile:
     """Set once the file is located, or has an `error`. An open clears it to confirm an old lookup."""
     lease: OutputLease | None = None
     is_complete: bool = True
+    partial_result: PartialResult | None = None
     is_reserved: bool = True
     """Whether waits for the file count against the job's reservation."""
     error: CostageError | None = None
@@ -272,6 +273,7 @@ class Locator:
         max_age = _MAX_PROVISIONAL_LOCATION_AGE if located.is_provisional else _MAX_LOCATION_AGE
         file.expires_at = time.monotonic() + min(lifetime / 2, max_age)
         file.is_complete, file.is_reserved = located.is_complete, located.is_reserved
+        file.partial_result = located.partial_result
         file.requires_current_state = time.monotonic() - file.source.blocked_at < _BLOCKED_TIME
         file.wait_reason, file.estimated_wait = located.wait_reason, located.estimated_wait
         return IntegrityError(located.failure) if located.failure else None

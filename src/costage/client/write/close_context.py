@@ -1,12 +1,24 @@
 """Tells a deliberate `close` of an output from one that a library makes after an exception or at garbage collection."""
 
 import dis
+import os
 import sys
+import threading
 from traceback import walk_stack, walk_tb
 from types import FrameType
 
 _MODULES_CLOSING_IN_FINALLY = ("awkward.operations.ak_to_parquet",)
 """They close their output in a `finally` clause, before the exception reaches their `with` block."""
+
+
+def get_thread_key() -> tuple[int, int]:
+    return os.getpid(), threading.get_ident()
+
+
+def refuse_call_during_save(path: str, saving_thread_key: tuple[int, int] | None) -> None:
+    """Raise if the calling thread is saving `path`. Only a signal handler can use the file then."""
+    if saving_thread_key and saving_thread_key == get_thread_key():
+        raise RuntimeError(f"{path} is being saved, so a signal handler cannot use it: let the handler set a flag")
 
 
 def find_unwinding_error() -> BaseException | None:

@@ -1,6 +1,6 @@
 """Writable files, which are spooled to local scratch space and saved at two sites."""
 
-import copy
+import contextlib
 import functools
 import io
 import os
@@ -8,7 +8,6 @@ import shutil
 import stat
 import tempfile
 import threading
-import time
 import warnings
 from collections.abc import Callable
 from pathlib import Path
@@ -16,12 +15,17 @@ from types import TracebackType
 from typing import Any, TypeVar, cast
 
 from costage.client.session import Session
-from costage.client.write.close_context import find_calling_frame, find_unwinding_error, is_called_by_native_destructor
-from costage.client.write.forked_saves import SaveAttempt, allocate_save_state
-from costage.client.write.text_wrappers import disable_text_buffering
+from costage.client.write.close_context import (
+    find_calling_frame,
+    find_unwinding_error,
+    get_thread_key,
+    is_called_by_native_destructor,
+    refuse_call_during_save,
+)
+from costage.client.write.forked_saves import allocate_save_state, save_shared_spool
 from costage.client.write.updates import UpdateUploader
 from costage.client.write.upload import Uploader
-from costage.model.errors import ConflictError, PathExistsError, PathNotFoundError, UsageError
+from costage.model.errors import PathExistsError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 from costage.model.records import Output
 from costage.protocol.unfinished_outputs import mark_output, mark_until_saved, remove_own_marker
@@ -32,13 +36,18 @@ _FINALIZER_NAME = ".__del__"
 _Method = TypeVar("_Method", bound=Callable[..., Any])
 
 
+def flush_wrapper(wrapper: Any) -> None:
+    """Pass on what a wrapper that is being garbage collected has buffered, if it still can."""
+    with contextlib.suppress(Exception):
+        wrapper.flush()
+
+
 def _serialize_calls(method: _Method) -> _Method:
     @functools.wraps(method)
     def call_method(file: "OutputFile", *arguments: Any, **options: Any) -> Any:
         locks, process_id = file._locks, os.getpid()
         with locks.get(process_id) or locks.setdefault(process_id, threading.RLock()):
-            if attempt := file._attempts.get(process_id):
-                file._cancel_interrupted_save(attempt)
+            refuse_call_during_save(file.name, file._saving_thread_key)
             return method(file, *arguments, **options)
 
     return cast(_Method, call_method)
@@ -48,19 +57,20 @@ class OutputFile(io.BufferedIOBase):
     """A seekable, readable and writable file. Only `close` and `fsync` save it; `flush` does not.
 
     If `close` raises, the file stays open with its content, and `close` may be called again.
-    A save makes the calls of other threads wait. It starts again if a signal handler uses the file and returns.
+    A save makes the calls of other threads wait. A signal handler's call during it raises RuntimeError.
     """
 
     def __init__(self, uploader: UpdateUploader, mode: str) -> None:
+        self._spool_directory = tempfile.gettempdir()
         self._spool = tempfile.TemporaryFile(prefix="costage-")  # noqa: SIM115
         self._uploader = uploader
         self._save_state = allocate_save_state()
         self._locks: dict[int, threading.RLock] = {}
         """By process id, so that a fork inherits no held lock."""
-        self._attempts: dict[int, SaveAttempt] = {}
-        """The running save, by process id."""
-        self._is_completed = False
-        self._may_be_wrapped = False
+        self._saving_thread_key: tuple[int, int] | None = None
+        self._changing_process_id: int | None = None
+        self._has_called_close = False
+        """The program has got the result of a `close`, and has not changed the file since."""
         self.name = uploader.path
         self.mode = mode
         self._is_marked = False
@@ -68,24 +78,32 @@ class OutputFile(io.BufferedIOBase):
         self._error_at_open = find_unwinding_error()
         self._finalizer_at_open = find_calling_frame(_FINALIZER_NAME)
 
+    @property
+    @_serialize_calls
+    def closed(self) -> bool:
+        """The io module's wrappers ask before each write. They would never flush what they buffer during a `close`."""
+        return super().closed
+
     def readable(self) -> bool:
         return True
 
     def writable(self) -> bool:
-        self._may_be_wrapped = True
         return True
 
     def seekable(self) -> bool:
         return True
 
+    @_serialize_calls
     def read(self, size: int | None = -1) -> bytes:
         self._uploader.record_read()
         return self._spool.read(size)
 
+    @_serialize_calls
     def read1(self, size: int = -1) -> bytes:
         self._uploader.record_read()
         return self._spool.read1(size)
 
+    @_serialize_calls
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         return self._spool.seek(offset, whence)
 
@@ -104,6 +122,7 @@ class OutputFile(io.BufferedIOBase):
         self._uploader.record_truncation(size)
         return size
 
+    @_serialize_calls
     def flush(self) -> None:
         """Write the buffer to the spool, which a forked process shares."""
         if not self._spool.closed:
@@ -117,6 +136,7 @@ class OutputFile(io.BufferedIOBase):
     def _modify_spool(self, operation: Callable[[Any], int], argument: Any) -> int:
         self._mark_unsaved()
         self._uploader.record_change()
+        self._changing_process_id, self._has_called_close = os.getpid(), False
         try:
             return operation(argument)
         except OSError as error:
@@ -133,8 +153,6 @@ class OutputFile(io.BufferedIOBase):
     def close(self) -> None:
         """Save the file at two sites. The return is the acknowledgement."""
         if self.check_close_context():
-            if self._may_be_wrapped and not self.closed:
-                disable_text_buffering(self)
             self._complete_output()
 
     def check_close_context(self) -> bool:
@@ -162,46 +180,24 @@ class OutputFile(io.BufferedIOBase):
     def _complete_output(self) -> None:
         if error := self._write_error:
             raise OSError(error.errno, f"{self.name} was not saved, because a write to its spool failed: {error}")
-        if not (self.closed or self._is_completed):
+        if not self._spool.closed:
+            self._has_called_close = True
             self._save_version(is_complete=True)
         self._discard_spool()
 
     def _save_version(self, *, is_complete: bool) -> None:
-        started_at = time.monotonic()
-        while not (self._attempt_save(is_complete=is_complete, started_at=started_at) or self._is_completed):
-            self._uploader.check_restart_deadline(started_at)
-
-    def _attempt_save(self, *, is_complete: bool, started_at: float) -> bool:
-        """Return False if a signal handler has cancelled the attempt."""
-        process_id, attempt = os.getpid(), SaveAttempt(self._uploader, self._save_state)
         try:
-            self._attempts[process_id] = attempt
-            if attempt.uploader is not self._uploader:
-                return False
+            self._saving_thread_key = get_thread_key()
             self._spool.flush()
-            attempt.save_file(self._spool.fileno(), is_complete=is_complete, started_at=started_at)
-            if attempt.is_cancelled:
-                return False
+            save_shared_spool(self._uploader, self._save_state, self._spool.fileno(), is_complete=is_complete)
             if is_complete:
-                self._is_completed = True
                 self._spool.raw.close()  # At once, so that a handler's later write raises instead of being lost.
-        except (ConflictError, PathExistsError) as error:
-            if attempt.is_cancelled:  # The next attempt repeats any error that the handler's calls have not caused.
-                return False
-            if isinstance(error, PathExistsError):  # Another writer has won an exclusive creation.
-                remove_own_marker(self.name, self._uploader.marker_index, self._uploader.marker_id)
+        except PathExistsError:  # Another writer has won an exclusive creation.
+            remove_own_marker(self.name, self._uploader.marker_index, self._uploader.marker_id)
             raise
         finally:
-            self._attempts.pop(process_id, None)
+            self._saving_thread_key = None
         self._uploader.record_change()  # A forked process may write to the spool unnoticed.
-        return True
-
-    def _cancel_interrupted_save(self, attempt: SaveAttempt) -> None:
-        """Continue with a copy of the uploader, since `attempt` resumes if the signal handler returns."""
-        uploader = copy.copy(attempt.uploader)
-        if self._uploader is attempt.uploader:
-            self._uploader = uploader
-        attempt.cancel_save()
 
     @_serialize_calls
     def abort(self) -> None:
@@ -216,10 +212,33 @@ class OutputFile(io.BufferedIOBase):
         self._spool.raw.close()
         super().close()
 
-    def _discard_with_warning(self, cause: str) -> None:
-        if not self.closed:
-            self._discard_spool()
-            warnings.warn(f"{self.name} {cause}, so it was not saved", RuntimeWarning, stacklevel=1)
+    def _discard_with_warning(self, cause: str, content_path: str | None = None) -> None:
+        """Keep the unsaved content in a local file. It is at `content_path` if that is given, and else in the spool."""
+        if self.closed or self._has_called_close or self._spool.closed:
+            return self._discard_spool()
+        message = f"{self.name} {cause}, so it was not saved"
+        try:
+            # A forked process that has only inherited the file leaves it to its parent.
+            if content_path or self._changing_process_id == os.getpid():
+                message += f"; its content is in {self._keep_content(content_path)}"
+        except OSError as error:
+            message += f", and its content could not be kept: {error}"
+        self._discard_spool()
+        warnings.warn(message, RuntimeWarning, stacklevel=1)
+
+    def _keep_content(self, content_path: str | None) -> str:
+        """The spool has no name, so that a killed writer leaves no file. This may run while the interpreter exits."""
+        self._spool.flush()
+        kept_path = (
+            f"{self._spool_directory}/costage-unsaved-{os.urandom(4).hex()}-{self.name.rpartition('/')[2][-50:]}"
+        )
+        with (
+            io.FileIO(content_path or self._spool.fileno(), closefd=bool(content_path)) as source,
+            io.FileIO(os.open(kept_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as target,
+        ):
+            while os.sendfile(target.fileno(), source.fileno(), target.tell(), 1 << 30):
+                pass
+        return kept_path
 
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
@@ -232,6 +251,7 @@ class OutputFile(io.BufferedIOBase):
     def _dealloc_warn(self, source: object) -> None:
         # The io module's wrappers call this when they are garbage collected, just before they call `close`.
         if hasattr(self, "_spool"):
+            flush_wrapper(source)
             self._discard_with_warning("was not closed")
 
     def __del__(self) -> None:

@@ -35,9 +35,12 @@ class UpdateUploader(Uploader):
     """How much of the local file is saved, and how much is if the pending commit succeeds."""
     accepts_appends = False
     """Whether other writers may append to the incomplete versions that this one saves."""
-    awaits_exit_status = False
     has_diverged = False
     """The output has bytes that the local file lacks."""
+    rebased_id: int | None = None
+    """The version that `rebase_appends` has loaded."""
+    has_outdated_readers = False
+    """The program may have read the base before `rebase_appends`, so only its appends are saved."""
     was_read = False
     _base_size = _replaced_size = 0
     """The size of the base version, and that of its prefix which writes have replaced."""
@@ -51,7 +54,7 @@ class UpdateUploader(Uploader):
         """Declare the local file to be a copy of that version. None makes the saves unconditional again."""
         self.expected_content_id, self._saved_size = content_id, size
         self.is_append_only, self.has_diverged, self.discards_unread_bytes = True, False, False
-        self._base_size, self._replaced_size = size, 0
+        self._base_size, self._replaced_size, self.has_outdated_readers = size, 0, False
         self._written_extents: list[tuple[int, int]] = []
 
     def record_read(self) -> None:
@@ -89,6 +92,27 @@ class UpdateUploader(Uploader):
                 return self.load_base(target, is_append=False)  # Raises, unless the output is complete by now.
             self.has_diverged = True
 
+    def rebase_appends(self, descriptor: int, target: io.BufferedIOBase) -> bool:
+        """Make `target` the local file: the latest version, followed by the unsaved appends in `descriptor`.
+
+        Return False, and change nothing, if that version does not accept appends.
+        """
+        self._started_at = time.monotonic()
+        content_id, writers = self._copy_saved_version(target, allow_incomplete=True)
+        has_other_writers = bool(writers and set(writers.ids) - self._own_ids)
+        if self._pending_commit or (writers and has_other_writers and not writers.accepts_appends):
+            return False
+        base_size = target.tell()
+        self._copy_appends(descriptor, os.fstat(descriptor).st_size, target)
+        self.set_base(content_id, base_size)
+        self.rebased_id, self.has_diverged = content_id, has_other_writers
+        return True
+
+    def _copy_appends(self, descriptor: int, end_offset: int, target: io.BufferedIOBase) -> None:
+        for offset in range(self._saved_size, end_offset, BLOCK_SIZE):
+            target.write(os.pread(descriptor, min(BLOCK_SIZE, end_offset - offset), offset))
+        target.flush()
+
     def _was_saved_by_own_attempt(self) -> bool:
         return self._send_request(CheckOutputName(self.path, overwrite=True)) and self._task_index is not None
 
@@ -124,7 +148,7 @@ class UpdateUploader(Uploader):
             self._resolve_commit()
 
     def _save_content(self, descriptor: int, is_complete: bool) -> Output:
-        if self.has_diverged and not self.is_append_only:
+        if (self.has_diverged or self.has_outdated_readers) and not self.is_append_only:
             raise VersionConflictError(f"{self.path}: another writer has changed the output, so only appends are saved")
         self._unconfirmed_size = os.fstat(descriptor).st_size
         while True:
@@ -144,8 +168,7 @@ class UpdateUploader(Uploader):
         is_accepted_by_others = not (writers and other_ids) or writers.accepts_appends
         ids = other_ids if is_complete else other_ids | self._own_ids
         accepts_appends = is_accepted_by_others and (is_complete or self.accepts_appends)
-        # A writer that has diverged reads its own version for the next save, and must not wait for itself.
-        self._open_writers = OpenWriters(tuple(ids), accepts_appends, self.awaits_exit_status and not self.has_diverged)
+        self._open_writers = OpenWriters(tuple(ids), accepts_appends)
         return super()._save_content(descriptor, not ids)
 
     def _record_commit(self, output: Output) -> None:
@@ -158,7 +181,5 @@ class UpdateUploader(Uploader):
     def _append_to_saved_version(self, descriptor: int, is_complete: bool) -> Output:
         with tempfile.TemporaryFile(prefix="costage-") as merged:
             self.expected_content_id, writers = self._copy_saved_version(merged, allow_incomplete=True)
-            for offset in range(self._saved_size, self._unconfirmed_size, BLOCK_SIZE):
-                merged.write(os.pread(descriptor, min(BLOCK_SIZE, self._unconfirmed_size - offset), offset))
-            merged.flush()
+            self._copy_appends(descriptor, self._unconfirmed_size, merged)
             return self._save_with_writers(merged.fileno(), is_complete, writers)

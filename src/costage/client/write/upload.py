@@ -114,8 +114,6 @@ class Uploader:
         self.expected_content_id: int | None = None
         """If set, a save raises VersionConflictError unless it replaces this version. Each save advances it."""
         self.discards_unread_bytes = self.accepts_equal_output = False
-        self.is_fenced = False
-        """A copy has taken over, so this uploader must start no commit that the copy does not know of."""
         self._session = session
         self._overwrite = overwrite
         self._on_progress = on_progress
@@ -161,20 +159,14 @@ class Uploader:
         with contextlib.suppress(UnavailableError), recorder:
             self._session.call(request, timeout=LOOKUP_ATTEMPT_TIMEOUT)
 
-    def save_file(self, descriptor: int, *, is_complete: bool = True, started_at: float | None = None) -> Output:
-        """`timeout` counts from the monotonic time `started_at`, by default from this call."""
-        self._started_at = time.monotonic() if started_at is None else started_at
+    def save_file(self, descriptor: int, *, is_complete: bool = True) -> Output:
+        self._started_at = time.monotonic()
         with self._record_refusal():
             self._resolve_earlier_commit()
             if self._committed_output and self._requested_completeness == is_complete:
                 return self._committed_output
             self._requested_completeness, self._committed_output = is_complete, None
             return self._save_content(descriptor, is_complete)
-
-    def check_restart_deadline(self, started_at: float) -> None:
-        """Raise if a save that a signal handler has cancelled is past its `timeout`, which counts from `started_at`."""
-        self._started_at = started_at
-        self._check_deadline(ConflictError("each use of the file by a signal handler restarts the save"))
 
     def _resolve_earlier_commit(self) -> None:
         self._resolve_commit()
@@ -269,8 +261,6 @@ class Uploader:
 
     def _send_request(self, request: Request[ReplyT]) -> ReplyT:
         while True:
-            if self.is_fenced:
-                raise ConflictError(f"{self.path}: a signal handler has used the file during this save")
             # The callback cancels a save by raising, so it precedes each attempt, that of the commit included.
             if self._on_progress:
                 self._on_progress(0)
