@@ -8,7 +8,7 @@ from benchmarks.disks import cluster
 from benchmarks.disks.cluster import CACHE_SITE
 from benchmarks.disks.waiting import REMOTE_SITE
 from benchmarks.disks.worker import WORKER_RATE
-from benchmarks.scans.cases import Case, measure_case, start_cache
+from benchmarks.scans.cases import FAULTS, Case, measure_case, start_cache
 from costage.model.units import parse_size
 
 MAX_WAIT_FRACTION = 0.05
@@ -24,7 +24,8 @@ def main() -> None:
     parser.add_argument("--span-rate", type=float, default=500e6, help="of all workers together, in bytes a second")
     parser.add_argument("--run-time", type=float, default=16.0, help="0 for a single pass over each file")
     parser.add_argument("--keep-pages", action="store_true", help="do not evict the pages behind a scan")
-    parser.add_argument("--no-slow-disk", action="store_true")
+    parser.add_argument("--fault", choices=FAULTS, default="slow-disk", help="it moves every 5 s")
+    parser.add_argument("--background-count", type=int, default=0, help="API scans of 250 MB/s of span each")
     parser.add_argument("--directory", type=Path, default="/dev/shm", help="for the disks' images")
     arguments = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
@@ -35,15 +36,17 @@ def main() -> None:
             interface,
             has_tasks,
             arguments.site,
-            not arguments.no_slow_disk,
+            arguments.fault,
             run_time=max(arguments.run_time, sys.float_info.epsilon),
             keeps_pages=arguments.keep_pages,
+            background_count=arguments.background_count,
         )
         for interface in arguments.interfaces
         for coverage in arguments.coverages
         for has_tasks in (False, True)
     ]
-    dataset = cluster.build_dataset("data", 2 * max(case.worker_count for case in cases), arguments.file_size)
+    file_count = 2 * max(case.worker_count for case in cases) + arguments.background_count
+    dataset = cluster.build_dataset("data", file_count, arguments.file_size)
     with start_cache(dataset, arguments.disk_count, arguments.directory) as testbed:
         waits = [max(each.wait_fraction for each in measure_case(testbed, dataset, case)[0]) for case in cases]
     on_rate_count = sum(wait <= MAX_WAIT_FRACTION for wait in waits)

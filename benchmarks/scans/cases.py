@@ -19,6 +19,7 @@ from msgspec.structs import replace
 import costage
 from benchmarks.disks import cluster
 from benchmarks.disks.cluster import CACHE_SITE, Dataset
+from benchmarks.disks.readers import Readers
 from benchmarks.disks.waiting import REMOTE_SITE
 from benchmarks.disks.worker import WORKER_RATE
 from benchmarks.goodput.submitter import collect_workers, submit_workers
@@ -29,7 +30,9 @@ from costage.testbed import Site, Testbed
 
 SERVER_MEMORY = 280 * 10**6
 """As at the main benchmark's larger site."""
-SLOW_DISK_PERIOD = 5.0
+FAULTS = ("none", "slow-disk", "paused-host")
+FAULT_PERIOD = 5.0
+BACKGROUND_COVERAGE = 0.2
 
 
 class Case(NamedTuple):
@@ -38,12 +41,14 @@ class Case(NamedTuple):
     interface: str = "mount"
     has_tasks: bool = True
     site: str = CACHE_SITE
-    has_slow_disk: bool = False
+    fault: str = "slow-disk"
     files_per_worker: int = 2
     run_time: float = 16.0
     """Decides the number of passes over the files."""
     keeps_pages: bool = False
     """Whether a pass finds the pages of the previous one in the page cache."""
+    background_count: int = 0
+    """Workers of another job, which scan `BACKGROUND_COVERAGE` of a file each through the API."""
 
 
 @contextmanager
@@ -80,12 +85,33 @@ def _run_thread(function: Callable[..., None], *arguments: object) -> Iterator[N
         thread.join()
 
 
-def _move_slow_disk(is_finished: threading.Event, testbed: Testbed, has_slow_disk: bool) -> None:
-    disks = list(testbed.get_hard_disks().values())
-    while has_slow_disk and not is_finished.is_set():
-        (disk := random.choice(disks)).set_speed(0.2)
-        is_finished.wait(SLOW_DISK_PERIOD)
-        disk.set_speed(1.0)
+def _move_fault(is_finished: threading.Event, testbed: Testbed, fault: str) -> None:
+    servers = testbed.list_processes("blockserver", CACHE_SITE)
+    while fault != "none" and not is_finished.is_set():
+        server = random.choice(servers)
+        if fault == "slow-disk":
+            testbed.faults.slow_disk(server.name)
+            is_finished.wait(FAULT_PERIOD)
+            testbed.faults.restore_disk_speed(server.name)
+        elif not is_finished.wait(FAULT_PERIOD):
+            testbed.faults.pause_process(server.host)
+            is_finished.wait(FAULT_PERIOD)
+            testbed.faults.resume_process(server.host)
+
+
+@contextmanager
+def _run_background_job(testbed: Testbed, dataset: Dataset) -> Iterator[None]:
+    if not dataset:
+        yield
+        return
+    readers = Readers(testbed, JobFile("scan", WORKER_RATE, dataset, coverage=BACKGROUND_COVERAGE), repeats_files=True)
+    readers.submit_job(len(dataset))
+    try:
+        yield
+    finally:
+        readers.stop_reading()
+    readers.wait_for_results()
+    print(f"Background: {readers.format_waits()}")
 
 
 def _sample_mounts(is_finished: threading.Event, testbed: Testbed, usage: dict[int, tuple[float, int]]) -> None:
@@ -118,14 +144,16 @@ def _format_causes(traces: list[tracing.Trace], has_overlap: bool) -> str:
 
 
 def measure_case(testbed: Testbed, dataset: Dataset, case: Case) -> tuple[list[WorkerResult], list[tracing.Trace]]:
-    sizes = dict(random.sample(list(dataset.items()), case.worker_count * case.files_per_worker))
+    files = random.sample(list(dataset.items()), case.background_count + case.worker_count * case.files_per_worker)
+    sizes = dict(files[case.background_count :])
     scan_time = sum(sizes.values()) * case.coverage / case.worker_count / WORKER_RATE
     job = JobFile("scan", WORKER_RATE, sizes, f"{tracing.__name__}:load_{case.interface}", coverage=case.coverage)
     job = replace(job, scan_count=math.ceil(case.run_time / scan_time), reads_in_turn=case.interface == "mount")
     cluster.drop_page_caches(testbed)
-    meter, usage = cluster.UsageMeter(testbed), dict[int, tuple[float, int]]()
-    with _run_thread(_move_slow_disk, testbed, case.has_slow_disk), _run_thread(_sample_mounts, testbed, usage):
-        results, traces = testbed.run_function(case.site, _run_job, job, case)
+    with _run_background_job(testbed, dict(files[: case.background_count])):
+        meter, usage = cluster.UsageMeter(testbed), dict[int, tuple[float, int]]()
+        with _run_thread(_move_fault, testbed, case.fault), _run_thread(_sample_mounts, testbed, usage):
+            results, traces = testbed.run_function(case.site, _run_job, job, case)
     size, fractions = sum(each.verified_size for each in results), sorted(each.wait_fraction for each in results)
     print(f"{case}, {job.scan_count} passes:\n  waits {' '.join(f'{each:.1%}' for each in fractions)}")
     print(f"  {_format_causes(traces, not job.reads_in_turn)}\n  {meter.format_usage(size)}")
