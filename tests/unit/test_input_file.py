@@ -262,6 +262,27 @@ def test_next_pass_is_pinned_only_behind_the_reader_and_until_it_starts(session,
         assert not sink.has_pins
 
 
+def test_servers_load_for_the_next_pass_only_what_the_reader_has_left(session, reserved_process):
+    reserved_process.file_order.add_sequence(["/data/large"], [])
+    for end in (40 * BLOCK_SIZE, 40 * BLOCK_SIZE, 10 * BLOCK_SIZE):
+        with open_input(session, "/data/large", timeout=20) as file:
+            scan_sparsely(file, end=end)
+    (window,) = reserved_process.predicted_windows.values()
+    assert 0 < window._loaded_end <= 10 + LAYOUT.data_count
+
+
+def test_process_connects_to_the_whole_row_of_its_own_first_file(session, monkeypatch, tmp_path):
+    session.store_file("/data/own", CONTENT[:100])
+    session.files["/data/own"] = replace(session.files["/data/own"], is_reserved=True)
+    session.set_location("/data/other", 999, 100, is_reserved=True)
+    locations = session.call(types.SimpleNamespace(paths=["/data/other", "/data/own"]), 1)
+    (tmp_path / "files").write_text("/data/own\n")
+    monkeypatch.setenv("COSTAGE_FILE_LIST", str(tmp_path / "files"))
+    monkeypatch.setattr("costage.client.read.locations._read_launch_locations", lambda _: locations)
+    context, _ = file_module._ProcessState().get_context(session)
+    wait_until(lambda: len(context.reader.pool._connections) == len(LAYOUT.servers))
+
+
 def test_next_task_is_buffered_although_the_first_may_repeat_its_file(session, reserved_process):
     def find_window(path):
         return next(

@@ -18,7 +18,7 @@ import msgspec
 from costage.client.interrupts import Event, start_daemon_thread
 from costage.client.reservation_monitor import ReservationMonitor
 from costage.client.session import Session
-from costage.client.worker_share import get_worker_thread_count
+from costage.client.worker_share import get_worker_thread_count, is_share_path
 from costage.model.errors import CostageError, IntegrityError, PathNotFoundError, UnavailableError, VersionConflictError
 from costage.model.paths import is_output_path
 from costage.model.striping.geometry import Layout
@@ -112,10 +112,17 @@ class Locator:
         if locations := _read_launch_locations(session):
             self._cache_layouts(locations)
             self._loop.call_soon_threadsafe(self._update_reader, locations)
-            for located in locations.files:
-                file = self._get_file(located.path, is_opened=False)
+            files = [self._get_file(located.path, is_opened=False) for located in locations.files]
+            for file, located in zip(files, locations.files, strict=True):
                 file.reservation_version = monitor.version
                 _finish_lookup(file, self._update_file(file, located, locations))
+            if first_file := next((file for file in files if is_share_path(file.path)), None):
+                self.open_connections(first_file)
+
+    def open_connections(self, file: RemoteFile) -> None:
+        """A sparse reader's first reads, and a failover, would wait for one handshake after another."""
+        if file.is_reserved:
+            self._loop.call_soon_threadsafe(self._connect_first_row, file.source)
 
     def get_cached_file(self, path: str) -> RemoteFile | None:
         file = self._cache.get(path) or self._unopened_files.get(path)
@@ -233,6 +240,7 @@ class Locator:
                 if file.source.content_id == located.location.content_id:
                     file.confirmed_at = sent_at
                 _finish_lookup(file, file.error)
+            self.open_connections(files[0])
 
     def _cache_layouts(self, locations: Locations) -> None:
         layouts = locations.cluster_map.layouts
@@ -252,11 +260,11 @@ class Locator:
             health.rate = observed_rate or server.rate
             if is_new and not (server.is_reachable and observed_rate):
                 health.error = UnavailableError(f"block server {server.name} at {server.address} is unreachable")
-        # A sparse reader's first reads would wait for one handshake after another.
-        for file in [file.location for file in locations.files[:1] if file.is_reserved and file.location.replicas]:
-            layout = locations.cluster_map.layouts[file.replicas[0].layout_id]
-            for name in servers.keys() & layout.get_row(file.content_id, 0)[: layout.data_count]:
-                reader.pool.get_connection(servers[name])
+
+    def _connect_first_row(self, source: SourceFile) -> None:
+        if source.replicas:
+            for name in source.servers.keys() & source.replicas[0].layout.get_row(source.content_id, 0):
+                self._reader.pool.get_connection(source.servers[name])
 
     def _update_file(self, file: RemoteFile, located: LocatedFile, locations: Locations) -> CostageError | None:
         location, servers, layouts = located.location, locations.cluster_map.servers, locations.cluster_map.layouts
