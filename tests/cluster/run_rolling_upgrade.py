@@ -1,6 +1,8 @@
 """Runs under an earlier release. Replaces its services one at a time by those of the source directory `sys.argv[2]`."""
 
+import os
 import sys
+from pathlib import Path
 
 from costage.testbed import ArchiveFile, Server, Site, Tape, Testbed, Topology, wait_until
 
@@ -40,7 +42,13 @@ def upgrade_services(testbed, environment):
 
 
 if __name__ == "__main__":
-    sites = tuple(Site(name, 2, (Server(),)) for name in ("archive", "east", "west"))
+    # The agent's first argument, -I, would make the old release's supervisor import the installed one.
+    python = Path(sys.argv[1]).with_name("release_python")
+    python.write_text(f'#!/bin/sh\nshift; PYTHONPATH={os.environ["PYTHONPATH"]} exec {sys.executable} "$@"')
+    python.chmod(0o755)
+    sites = tuple(
+        Site(name, 2, (Server(),), compute_options={"python": str(python)}) for name in ("archive", "east", "west")
+    )
     with Testbed.start(sys.argv[1], Topology(sites=sites, tape=Tape(drives=1, mount_time=0.1))) as testbed:
         testbed.archive_files([ArchiveFile("/data/a", 1000)])
         job_command = [*COMMAND, "run", "/data/a", "--name", "old-job", "--", "true"]

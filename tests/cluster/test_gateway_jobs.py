@@ -180,7 +180,10 @@ def test_timeout_during_the_body_fails_the_job(testbed, tmp_path):
             response.read()
     """
     testbed.archive_files([ArchiveFile("/data/long", 150 * 10**6)])
-    command, options = [sys.executable, "-c", program], {"rate": "1MB/s", "directory": tmp_path}
+    command, options = (
+        [sys.executable, "-c", program],
+        {"rate": "1MB/s", "directory": tmp_path, "shared_directory": True},
+    )
     job_id = testbed.run_function("east", lambda: costage.Client().submit("/data/long", command, **options).id)
     wait_until((tmp_path / "started").exists, TIMEOUT)
     with pause_processes(testbed, testbed.list_processes("blockserver")):

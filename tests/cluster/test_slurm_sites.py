@@ -95,7 +95,7 @@ def test_job_that_exits_within_the_grace_time_of_a_preemption_is_requeued(site):
 
 def test_killed_step_fails_the_job_and_leaves_no_mount(testbed, slurm, create_submitter):
     user = create_submitter("operator", "east")
-    script = ": {files}; echo $COSTAGE_MOUNT > new-{index}; mv new-{index} started-{index}; sleep 300"
+    script = ": {files}; echo $COSTAGE_MOUNT > new; mv new $COSTAGE_SUBMIT_DIRECTORY/started-{index}; sleep 300"
     job_id = user.start_job(2, "--cpus 4", script)
     mounts_path = Path(f"/proc/{testbed.get_process('agent-east').pid}/mounts")
     directories = set(user.read_files("started-*"))

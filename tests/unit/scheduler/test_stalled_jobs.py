@@ -59,7 +59,9 @@ def test_job_with_tasks_or_output_globs_is_retried_while_its_site_is_lost(create
 
 def test_job_that_is_cancelled_at_a_lost_site_releases_its_booking(create_model):
     model = create_model({"a": 10})
-    job_id = model.submit("/data/a", site="west", runtime=100, time_limit=3600)
+    job_id = model.submit(
+        "/data/a", site="west", runtime=100, time_limit=3600, uses_shared_directory=True, is_resumable=True
+    )
     model.advance_until(lambda: model.state.job_statuses[job_id].is_launched)
     model.unreachable.add("west")
     model.call(CancelJob(str(job_id)))

@@ -155,6 +155,14 @@ def test_argument_that_names_the_submit_directory_points_at_the_copy(tmp_path, c
     assert job.run_tasks(command) == list_versions("h", "0\n", "1\n")
 
 
+@pytest.mark.parametrize("root_name", ["source", "alias"])
+@pytest.mark.parametrize("output_globs", [(), ("*",)])
+def test_script_that_begins_with_a_path_keeps_its_other_words(tmp_path, capfd, root_name, output_globs):
+    job = LocalJob(tmp_path, "printf '#!/bin/sh\\necho $@' > run; chmod +x run; ln -s source ../alias")
+    job.run_tasks(f"{tmp_path}/{root_name}/run https://host ../../x", [0], optional_output_globs=output_globs)
+    assert capfd.readouterr().out == "https://host ../../x\n"
+
+
 def test_directory_whose_name_extends_that_of_the_submit_directory_is_left_alone(tmp_path):
     job = LocalJob(tmp_path, "mkdir ../source2")
     assert job.run_tasks(f"echo {{index}} >> {job.source}2/rows") == {}

@@ -55,6 +55,9 @@ class PathTranslator:
             return text
         if text.startswith(f"{self._original}/") and ".." not in text:
             return f"{self._directory.path}{text.removeprefix(str(self._original))}"
+        # A script can begin with a path too, and must not be normalized like one.
+        if not (re.fullmatch(_PLAIN_PATH, text) or os.path.isdir(os.path.dirname(text))):
+            return text
         return str(self._directory.path / name) + "/" * text.endswith("/")
 
     def translate_command(self, command: Sequence[str]) -> list[str]:
@@ -66,12 +69,9 @@ class PathTranslator:
             parent = self._original / value.rpartition("../")[0]
             if Path(os.path.normpath(value)).parts[:1] == ("..",) and os.path.isdir(parent):
                 value = str(self._original / value)
-            translated = self._translate_path(value)
-            if self._can_edit_text and (
-                translated == value or (not self._output_globs and self._embedded_path.search(value, 1))
-            ):
-                translated = self._embedded_path.sub(lambda path: self._translate_path(path[0]), value)
-            arguments.append(option + translated)
+            edited = self._embedded_path.sub(lambda path: self._translate_path(path[0]), value)
+            is_edited = self._can_edit_text and edited != value
+            arguments.append(option + (edited if is_edited else self._translate_path(value)))
         return arguments
 
     def translate_search_paths(self, environment: Mapping[str, str]) -> dict[str, str]:

@@ -203,7 +203,7 @@ class ReturningWorkspaces(Workspaces):
             raise ShareError(
                 "launch_failed",
                 f"cannot copy the submit directory {self._job.submit_directory}: {error}; "
-                "with --output, a task runs in the site's scratch space",
+                "--output and --shared-directory need no copy there",
             ) from None
 
     def _find_run_path(self, start: Start) -> Path:
