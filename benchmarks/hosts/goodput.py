@@ -38,7 +38,8 @@ def create_run(options: argparse.Namespace) -> None:
         replace(
             site,
             compute_backend="slurm",
-            compute_options={"job_directory": options.job_directory, "partition": site.name},
+            compute_options={"partition": site.name}
+            | ({"job_directory": options.job_directory} if options.job_directory else {}),
         )
         if site.slots
         else site
@@ -116,7 +117,7 @@ def main() -> None:
     add_workload_options(steps["create"], "separate-machines")
     steps["create"].add_argument("--hosts", type=Path, required=True, help="a file of lines `HOST SITE [ROLE...]`")
     steps["create"].add_argument("--data-directory", type=Path, required=True, help="new on each host")
-    steps["create"].add_argument("--job-directory", required=True, help="shared by a site's agent and compute nodes")
+    steps["create"].add_argument("--job-directory", help="on each agent's host; by default in its data directory")
     steps["create"].add_argument("--first-port", type=int, default=7000)
     steps["serve"].add_argument("host")
     add_timeout_option(steps["run"])

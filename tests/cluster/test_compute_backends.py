@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import http.client
 import json
 import os
 import shlex
@@ -11,9 +12,13 @@ import tempfile
 import time
 from pathlib import Path
 
+import msgspec
+import psutil
 import pytest
 
 from costage.model.identity import Identity
+from costage.protocol.pilot_api import HELLO_HEADER, PILOT_PATH, PILOT_VERSION, TICKET_VARIABLE, Hello, Ticket
+from costage.protocol.tls import create_client_context
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.cluster.conftest import run_testbed
@@ -64,7 +69,11 @@ def python(root_directory):
 
 @pytest.fixture(scope="module")
 def testbed(root_directory, python):
+    (root_directory / "jobs").mkdir(mode=0o700)  # No account can enter it.
+    (root_directory / "scratch").mkdir()
+    (root_directory / "scratch").chmod(0o1777)
     slurm_options = {
+        "scratch_directory": str(root_directory / "scratch"),
         "python": python,
         "partition": "costage",
         "job_directory": str(root_directory / "jobs"),
@@ -211,11 +220,13 @@ def test_each_worker_of_a_job_with_tasks_has_its_own_allocation(slurm, alice, re
     for index in (1, 2, 3):
         (alice.directory / f"finish-{index}").touch()
     try:
-        wait_until(lambda: alice.get_status(job_id)["completed_task_count"] == 3, TIMEOUT)
+        # The lost worker's next task may have started unreported, so it waits for the next attempt too.
+        wait_until(lambda: alice.get_status(job_id)["completed_task_count"] >= 2, TIMEOUT)
     finally:
         slurm.run_command("scontrol", "update", f"NodeName={node}", "State=RESUME")
     wait_until(lambda: alice.read_files("runs")[0].count("0") == 2, TIMEOUT)
-    assert slurm.list_jobs("%C") == ["4"]
+    wait_until(lambda: alice.get_status(job_id)["completed_task_count"] == 3, TIMEOUT)
+    wait_until(lambda: slurm.list_jobs("%C") == ["4"], TIMEOUT)
     (alice.directory / "finish-0").touch()
     alice.wait_for_end(job_id, "completed")
     assert sorted(alice.read_files("runs")[0].split()) == ["0", "0", "1", "2", "3"]
@@ -229,6 +240,78 @@ def test_job_with_tasks_ends_at_scancel_or_if_no_worker_can_start(slurm, alice):
     alice.wait_for_end(job_id, "cancelled", "cancelled")
     job_id = alice.submit_job(f"--workers 3 --files-per-task 1 --cpus {NODE_CPU_COUNT + 1}", "true")
     assert "check --cpus and --memory" in alice.wait_for_end(job_id, "failed", "launch_failed")["reason"]
+
+
+def test_array_runs_the_job_while_some_of_its_elements_are_pending(slurm, alice, root_directory):
+    other_id = slurm.run_command("sbatch", "--parsable", "--ntasks=4", "-N1", "--output=/dev/null", "--wrap=sleep 300")
+    job_id = alice.submit_job("--workers 2 --files-per-task 1 --cpus 4", "echo {index}; " + WAITING_WORKER)
+    wait_until(lambda: alice.read_files("started-*"), TIMEOUT)
+    wait_until(lambda: (status := alice.get_status(job_id))["state"] == "running" and not status["reason_code"])
+    array_ids, states = zip(*map(str.split, slurm.list_jobs("%F %T")), strict=True)
+    assert len(set(array_ids)) == 1 and sorted(states) == ["PENDING", "RUNNING"]
+    (alice.directory / "finish").touch()
+    alice.wait_for_end(job_id, "completed")
+    assert alice.run_costage("logs", job_id).stdout.split() == ["0", "1", "2", "3"]
+    assert not list((root_directory / "scratch").glob("*/token"))
+    slurm.run_command("scancel", other_id.strip())
+
+
+def test_job_waits_with_the_reason_while_slurm_refuses_submissions(slurm, alice):
+    slurm.run_command("scontrol", "update", "PartitionName=costage", "State=DRAIN")
+    try:
+        job_id, cancelled_id = (alice.submit_job("--workers 2 --files-per-task 1", "true") for _ in range(2))
+        for each in (job_id, cancelled_id):
+            wait_until(lambda each=each: "inactive or drain" in alice.get_status(each)["reason"], TIMEOUT)
+        assert alice.get_status(job_id)["state"] == "admitted"
+        alice.run_costage("cancel", cancelled_id)
+    finally:
+        slurm.run_command("scontrol", "update", "PartitionName=costage", "State=UP")
+    assert alice.wait_for_end(job_id, "completed")["attempt"] == 0
+    assert alice.wait_for_end(cancelled_id, "cancelled", "cancelled")["completed_task_count"] == 0
+
+
+@pytest.mark.parametrize("options", ["", "--files-per-task 1"], ids=["shares", "tasks"])
+@pytest.mark.parametrize("name", ["venv/bin/python", "scratch"])
+def test_path_that_a_compute_node_lacks_is_the_reason_of_the_failure(slurm, alice, root_directory, name, options):
+    hidden_path = (path := root_directory / name).rename(root_directory / "hidden")
+    try:
+        job_id = alice.submit_job(f"--workers 2 {options}", "true")
+        alice.run_costage("wait", job_id, check=False)
+    finally:
+        hidden_path.rename(path)
+    status = alice.get_status(job_id)
+    assert (status["state"], status["attempt"]) == ("failed", 0)
+    assert str(path) in status["reason"] and "machine" not in status["reason"]
+
+
+def test_ticket_is_hidden_from_other_users_and_opens_only_its_own_attempt(testbed, slurm, alice, create_submitter):
+    def open_channel(attempt_name, secret, version=PILOT_VERSION):
+        hello = msgspec.json.encode(Hello(version, attempt_name, 0, "another process")).decode()
+        headers = {"Authorization": f"Bearer {secret}", HELLO_HEADER: hello}
+        context = create_client_context(testbed.config.security_directory)
+        connection = http.client.HTTPSConnection(tickets[0].address, context=context)
+        connection.request("GET", PILOT_PATH, headers=headers)
+        return connection.getresponse().status
+
+    submitters = [alice, create_submitter(BOB, "east")]
+    job_ids = [submitter.start_job(1) for submitter in submitters]
+    workers = [psutil.Process(int(submitter.read_files("started-*")[0])) for submitter in submitters]
+    tickets = [msgspec.json.decode(worker.parent().environ()[TICKET_VARIABLE], type=Ticket) for worker in workers]
+    public_texts = [str(process.info) for process in psutil.process_iter(["cmdline"])]
+    public_texts += [slurm.run_command("scontrol", "--details", "show", "job"), str(workers[0].environ())]
+    assert not any(tickets[0].secret in text for text in public_texts)
+    name, secret = tickets[0].attempt_name, tickets[0].secret
+    requests = [
+        (name, tickets[1].secret),
+        (name, testbed.issue_token(Identity(ALICE))),
+        (name, secret, 0),
+        (name, secret),
+    ]
+    assert [testbed.run_function("east", open_channel, *each) for each in requests] == [401, 401, 400, 409]
+    for submitter, job_id in zip(submitters, job_ids, strict=True):
+        (submitter.directory / "finish").touch()
+        submitter.wait_for_end(job_id, "completed")
+    assert testbed.run_function("east", open_channel, name, secret) == 401
 
 
 def test_failed_worker_does_not_stop_the_others(slurm, alice):
@@ -305,7 +388,7 @@ def test_jobs_run_once_across_restarts_of_the_agent_and_slurmctld(testbed, slurm
     try:
         waiting_id = alice.submit_job("--workers 1", "echo run >> $COSTAGE_SUBMIT_DIRECTORY/runs")
         agent_log = Path(testbed.get_process("agent-east").log)
-        wait_until(lambda: "scancel failed" in agent_log.read_text().rpartition("started attempt")[2], TIMEOUT)
+        wait_until(lambda: "sbatch failed" in agent_log.read_text().rpartition("started attempt")[2], TIMEOUT)
         testbed.faults.kill_process("agent-east")
         testbed.faults.restart_process("agent-east")
         time.sleep(1)
@@ -322,7 +405,7 @@ def test_jobs_run_once_across_restarts_of_the_agent_and_slurmctld(testbed, slurm
 
     testbed.faults.kill_process("agent-east")
     (alice.directory / "finish").touch()
-    wait_until(lambda: not slurm.list_jobs(), TIMEOUT, 0.2)
+    wait_until(lambda: not alice.has_live_workers(), TIMEOUT, 0.2)
     testbed.faults.restart_process("agent-east")
     alice.wait_for_end(running_id, "completed")
     assert alice.read_files("runs") == ["run\nrun\nrun"]

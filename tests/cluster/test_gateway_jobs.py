@@ -173,6 +173,7 @@ def test_timeout_during_the_body_fails_the_job(testbed, tmp_path):
         connection = GatewayConnection(60)
         connection.request("GET", "/data/long", headers={"Authorization": connection.authorization})
         response = connection.getresponse()
+        os.chdir(os.environ["COSTAGE_SUBMIT_DIRECTORY"])
         pathlib.Path("started").touch()
         wait_until(pathlib.Path("continue").exists, 60)
         connection.sock.settimeout(2)

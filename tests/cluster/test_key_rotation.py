@@ -65,7 +65,7 @@ def test_running_and_queued_jobs_outlive_a_rotation(testbed, tmp_path):
     testbed.archive_files(ArchiveFile(f"/data/run/{index}", FILE_SIZE) for index in range(4))
     testbed.run_function("east", save_outputs, earlier_outputs)
     submit = "submit", "/data/run", "--rate", "1MB/s", "--time", "1h", "--name"
-    run_costage(*submit, "running", "--", sys.executable, "-c", READER)
+    run_costage(*submit, "running", "--shared-directory", "--", sys.executable, "-c", READER)
     (tmp_path / "start").touch()
     wait_until((tmp_path / "start.done").exists, 90)
     run_costage(*submit, "queued", "--", "sh", "-c", "echo $PASSWORD > password", PASSWORD="secret")

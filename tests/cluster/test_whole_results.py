@@ -147,12 +147,12 @@ def test_save_above_the_quota_fails_its_job(testbed, tmp_path, command):
 def test_task_that_loses_its_mount_runs_again(testbed, tmp_path):
     def run_job():
         # Task 0 keeps the mount's process alive with an open file, while task 1 finds no input.
-        script = """exec 3< {file}; touch $shared/opened{index}
+        script = """exec 3< {file}; echo $TMPDIR > $shared/opened{index}
             until [ -e $shared/opened0 ]; do sleep 0.1; done
             [ {index} = 0 -o -e $shared/unmounted ] || (fusermount3 -uz $COSTAGE_MOUNT; touch $shared/unmounted)
             [ {index} = 1 ] && cat {file} | wc -c > size && exit
             wc -c <&3 > size
-            until [ -s $(dirname $COSTAGE_FILE_LIST)/0.results ]; do sleep 0.1; done
+            until [ -s $shared/opened1 ] && [ ! -e $(cat $shared/opened1) ]; do sleep 0.1; done  # Task 1 has ended.
         """
         status = submit_command(script, tmp_path, files_per_task=1, output="size").wait(TIMEOUT)
         assert status.state == "completed", status.reason

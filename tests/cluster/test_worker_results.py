@@ -11,6 +11,8 @@ from pathlib import Path
 import psutil
 import pytest
 
+from costage.agent.compute import journal
+from costage.protocol.pilot_api import TaskSucceeded
 from costage.testbed import wait_until
 from tests.programs import INTERFACE_TOPOLOGY, require_programs
 
@@ -93,16 +95,25 @@ def test_large_standard_output_is_relayed_whole(run_script):
     assert (result.returncode, result.stdout.count("\n"), len(result.stdout)) == (0, 10_000_000, 78_888_897)
 
 
-def test_logs_survive_the_loss_of_unsynced_results(run_script, run_costage):
-    job_id = run_script("dirname $COSTAGE_FILE_LIST", "--wait", verb="submit").stdout.strip()
+JOB_DIRECTORY_SCRIPT = "echo ${COSTAGE_FILE_LIST%/run/*}"
+
+
+def test_logs_survive_the_loss_of_unsynced_results(testbed, run_script, run_costage):
+    job_id = run_script(JOB_DIRECTORY_SCRIPT, "--wait", verb="submit").stdout.strip()
     expected = run_costage("logs", job_id).stdout
-    Path(expected.strip(), "0.results").write_bytes(b"")
+    testbed.faults.kill_process("agent-east")
+    records = journal.iterate_records(path := Path(expected.strip(), "journal"))
+    os.truncate(
+        path, next(end for record, end in records if isinstance(getattr(record, "event", None), TaskSucceeded)) + 5
+    )
+    testbed.faults.restart_process("agent-east")
+    testbed.wait_until_ready()
     result = run_costage("logs", job_id)
     assert (result.returncode, result.stdout) == (0, expected)
 
 
 def test_missing_logs_of_a_failed_job_are_an_error(run_script, run_costage):
-    job_id = run_script("dirname $COSTAGE_LOCATION_FILE; false", "--wait", verb="submit").stdout.strip()
+    job_id = run_script(f"{JOB_DIRECTORY_SCRIPT}; false", "--wait", verb="submit").stdout.strip()
     shutil.rmtree(run_costage("logs", job_id).stdout.strip())
     for options in ([], ["--attempt", "0"]):
         result = run_costage("logs", job_id, *options)
@@ -110,7 +121,7 @@ def test_missing_logs_of_a_failed_job_are_an_error(run_script, run_costage):
 
 
 def test_missing_logs_of_a_completed_job_are_an_error(run_script, run_costage):
-    job_id = run_script("dirname $COSTAGE_LOCATION_FILE", "--wait", verb="submit").stdout.strip()
+    job_id = run_script(JOB_DIRECTORY_SCRIPT, "--wait", verb="submit").stdout.strip()
     shutil.rmtree(run_costage("logs", job_id).stdout.strip())
     result = run_costage("logs", job_id)
     assert result.returncode == 1 and "1 of 1 tasks are missing" in result.stderr

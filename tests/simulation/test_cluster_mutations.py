@@ -23,13 +23,13 @@ from costage.protocol.admin_api import SetDraining
 from costage.protocol.block_admin import ServerStatus
 from costage.protocol.job_api import ListJobs, SubmitJob
 from costage.protocol.mover_api import MoverReport
+from costage.protocol.pilot_api import ShareResult
 from costage.protocol.service_api import AgentReport
 from costage.protocol.upload_api import CommitUpload
 from costage.protocol.user_api import RemoveOutput, RenameOutput
 from costage.store import voting
 from costage.transfer.read.parts import Part
 from costage.transfer.read.planner import ReadPlanner
-from costage.worker.job_directory import ShareResult
 from tests.simulation.simulator import network
 from tests.simulation.simulator.brokers import Broker
 from tests.simulation.simulator.cluster import Cluster

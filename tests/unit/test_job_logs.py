@@ -1,19 +1,31 @@
 """Standard output is the whole output of exactly the runs that count."""
 
+import itertools
+import os
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from costage.agent.compute.logs import read_logs
+from costage.agent.compute import journal, logs
+from costage.agent.compute.directories import AttemptDirectory
+from costage.agent.compute.logs import LogSource, read_logs
+from costage.agent.compute.records import EventReceived
 from costage.cli._jobs import MAX_BUFFERED_LINE_LENGTH, relay_logs
 from costage.client import jobs
 from costage.client.session import Session
 from costage.model.errors import UnavailableError
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec, JobState, JobStatus
 from costage.model.tasks import assign_reruns, encode_task_set, find_counted_attempts
-from costage.protocol.job_api import GetJob, LogChunk
-from costage.worker.job_directory import JobDirectory
+from costage.protocol.job_api import GetJob, LogChunk, LogCursor, ReadLogs
+from costage.protocol.pilot_api import LogWritten, TaskStarted, TaskSucceeded
+
+
+def append_events(path, events):
+    path.mkdir(parents=True, exist_ok=True)
+    with (directory := AttemptDirectory(path)).journal_path.open("ab") as file:
+        file.write(journal.encode_records(EventReceived(0, event) for event in events))
+    return directory
 
 
 def read_completed_logs(root, attempts, final_site, excluded_tasks=(), west_slot_count=1):
@@ -24,18 +36,23 @@ def read_completed_logs(root, attempts, final_site, excluded_tasks=(), west_slot
         if attempt:
             status = replace(status, finished_tasks=encode_task_set({0, 1} - pending_indexes))
             status = replace(status, attempt=attempt, rerun_tasks=assign_reruns(job, status))
-        (directory := JobDirectory(root / site / str(attempt))).run_path.mkdir(parents=True)
-        for index in logged_indexes:
-            directory.get_log_path(index, "stdout").write_text(f"task {index} attempt {attempt}")
-            directory.get_task_path(index, "succeeded").touch()
+        events = (
+            [
+                TaskStarted(index),
+                LogWritten(index, "stdout", b"task %d attempt %d" % (index, attempt)),
+                TaskSucceeded(index),
+            ]
+            for index in logged_indexes
+        )
+        append_events(root / site / str(attempt), itertools.chain(*events))
     view = Mock(id=1, kind=JobKind.COMPUTE, state=JobState.COMPLETED, site=final_site, attempt=status.attempt)
     view.configure_mock(task_count=2, excluded_task_count=len(excluded_tasks))
 
     def handle_request(request, timeout=None, site=None):
         if isinstance(request, GetJob):
             return view
-        directories = {attempt: JobDirectory(root / site / str(attempt)) for attempt in range(len(attempts))}
-        return read_logs(directories, request, True, find_counted_attempts(job, status))
+        sources = {each: LogSource(AttemptDirectory(root / site / str(each))) for each in range(len(attempts))}
+        return read_logs(sources, request, True, find_counted_attempts(job, status))
 
     session = Mock(call=handle_request, config=Mock(grace_period=1, sites=[Mock(), Mock(slots=west_slot_count)]))
     session.config.sites[0].name, session.config.sites[1].name = "east", "west"
@@ -90,3 +107,52 @@ def test_logs_at_a_removed_site_are_unavailable(state):
     for chunks in (job.read_logs(), job.read_attempt_logs(0)):
         with pytest.raises(UnavailableError, match="site gone of job 1 is not in the configuration"):
             list(chunks)
+
+
+def read_new_logs(directory, cursor, counted_attempts=None):
+    """Return the data by task in the order of its arrival, and the last reply."""
+    parts = []
+    while (reply := read_logs({0: LogSource(directory)}, ReadLogs(1, cursor), True, counted_attempts)).chunks:
+        parts, cursor = parts + [(chunk.process_index, chunk.data) for chunk in reply.chunks], reply.cursor
+    groups = itertools.groupby(parts, key=lambda part: part[0])
+    return [(index, b"".join(data for _, data in group)) for index, group in groups], reply
+
+
+def test_logs_arrive_in_task_order_and_a_follower_reads_each_record_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(logs, "MAX_REPLY_SIZE", 3)
+    events = [LogWritten(index, "stdout", part) for part in (b"ab", b"cd", b"ef") for index in (2, 0, 1)]
+    directory = append_events(tmp_path, [*map(TaskStarted, range(3)), *events])
+    parts, reply = read_new_logs(directory, LogCursor())
+    assert parts == [(index, b"abcdef") for index in range(3)] and reply.is_finished
+
+    append_events(tmp_path, [LogWritten(1, "stdout", b"g")])
+    monkeypatch.setattr(journal, "_decoder", decoder := Mock(wraps=journal._decoder))
+    assert read_new_logs(directory, reply.cursor)[0] == [(1, b"g")]
+    assert decoder.decode.call_count == 2, "once for the index, and once for the reply"
+
+
+def test_task_with_a_damaged_log_counts_as_missing(tmp_path):
+    for index in range(2):
+        events = [TaskStarted(index), LogWritten(index, "stdout", b"result %d" % index), TaskSucceeded(index)]
+        directory = append_events(tmp_path, events)
+    directory.journal_path.write_bytes(directory.journal_path.read_bytes().replace(b"result 1", b"result 7"))
+    parts, reply = read_new_logs(directory, LogCursor(), {0: 0, 1: 0})
+    assert (parts, reply.completed_indexes) == ([(0, b"result 0")], {0})
+
+
+def test_job_directory_of_release_0_3_keeps_its_logs_and_its_age(tmp_path):
+    (run_path := tmp_path / "job/run").mkdir(parents=True)
+    (tmp_path / "secret").write_text("of the agent")
+    contents = {"../handle": "7", "../launch.json": "{}", "0.results": '{"index":1,"version":1}\n{"index":3,"rea'}
+    contents |= {f"{index}.files": "" for index in range(4)} | {"0.succeeded": "", "2.succeeded": ""}
+    for name, text in (
+        contents | {"0.stdout": "a" * 3_000_000, "0.stderr": "b", "1.stdout": "c", "3.stdout": "d"}
+    ).items():
+        (run_path / name).write_text(text)
+    (run_path / "2.stdout").symlink_to(tmp_path / "secret")
+    os.utime((directory := AttemptDirectory(run_path.parent)).path, (1000, 1000))
+    expected = [(0, b"a" * 3_000_000 + b"b"), (1, b"c")]
+    assert read_new_logs(directory, LogCursor())[0] == [*expected, (3, b"d")]
+    parts, reply = read_new_logs(directory, LogCursor(), dict.fromkeys(range(4), 0))
+    assert (parts, reply.completed_indexes) == (expected, {0, 1, 2})
+    assert directory.path.stat().st_mtime == 1000 and not (run_path / "../launch.json").exists()

@@ -1,25 +1,33 @@
 """What an agent does at its start with attempts that its disk does not know, or not fully."""
 
 import asyncio
-from collections import Counter
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from costage.agent.compute import runner
+from costage.agent.compute import journal, records, runner
 from costage.agent.compute.attempt_store import AttemptStore
-from costage.agent.compute.supervisors import TASK_JOB_HANDLE
+from costage.agent.compute.backend import PilotStatus
+from costage.agent.compute.directories import AttemptDirectory
 from costage.agent.compute.tracker import Attempt
 from costage.model.errors import UsageError
 from costage.model.jobs import Job, JobPlan, JobSpec, JobState, JobStatus, RevokePolicy
 from costage.model.state import ClusterState
+from costage.model.tasks import encode_task_set
+from costage.protocol import pilot_api as api
 from costage.protocol.service_api import JobReport
-from costage.worker.job_directory import JobDirectory
 
 
 @pytest.fixture
 def backend(monkeypatch):
-    backend = AsyncMock()
+    async def watch_pilots(path, group, ranks, handle_status):
+        while not backend.cancel_pilots.called:
+            await asyncio.sleep(0.01)
+        for rank in ranks:
+            handle_status(rank, PilotStatus())
+
+    backend = Mock(run_forever=AsyncMock(), watch_pilots=watch_pilots)
+    monkeypatch.setattr(runner, "ClientFileCache", Mock())
     monkeypatch.setattr(runner, "create_backend", lambda site: (backend, None))
     monkeypatch.setattr(runner, "Reservations", Mock())
     return backend
@@ -36,12 +44,12 @@ def prepare_agent(directory, status, record):
     return state
 
 
-def run_agent_until(directory, state, condition, *, had_old_disk=False, launch_workers=None):
+def run_agent_until(directory, state, condition, *, had_old_disk=False, launch_attempt=None):
     async def run_agent():
         follower = Mock(state=state, had_old_disk=had_old_disk, has_caught_up=AsyncMock())
         process = Mock(site="east", data_directory=directory)
-        job_runner = runner.JobRunner(Mock(), directory, process, follower, Mock(), Mock(), Mock())
-        job_runner._launch_workers, job_runner.issue_job_token = launch_workers, Mock(return_value="token")
+        job_runner = runner.JobRunner(Mock(grace_period=60), directory, process, follower, Mock(), Mock(), Mock())
+        job_runner._launch_attempt, job_runner.issue_job_token = launch_attempt, Mock(return_value="token")
         task = asyncio.create_task(job_runner.run_forever())
         async with asyncio.timeout(60):
             while not condition(job_runner) and not task.done():
@@ -56,58 +64,76 @@ def run_agent_until(directory, state, condition, *, had_old_disk=False, launch_w
 
 @pytest.mark.parametrize("has_record", [False, True])
 @pytest.mark.parametrize("had_old_disk", [False, True])
-def test_attempt_without_a_handle_is_launched_only_from_a_current_disk(tmp_path, backend, has_record, had_old_disk):
+def test_attempt_without_a_journal_is_launched_only_from_a_current_disk(tmp_path, backend, has_record, had_old_disk):
     record = Attempt(1, 0, 0.0, RevokePolicy.STOP, (0,)) if has_record else None
     state = prepare_agent(tmp_path, JobStatus(1, JobState.RUNNING), record)
-    launch_workers = AsyncMock(side_effect=UsageError("no account"))
+    launch_attempt = AsyncMock(side_effect=UsageError("no account"))
     [report] = run_agent_until(
         tmp_path,
         state,
         lambda job_runner: any(report.state.is_final for report in job_runner.reports),
         had_old_disk=had_old_disk,
-        launch_workers=launch_workers,
+        launch_attempt=launch_attempt,
     )
-    assert (launch_workers.call_count, report.reason_code) == (
+    assert (launch_attempt.call_count, report.reason_code) == (
         (0, "workers_lost") if had_old_disk else (1, "launch_failed")
     )
 
 
-@pytest.mark.parametrize("ranks", [[None], [0, 3]], ids=["shares", "tasks"])
-def test_supervisors_of_an_unknown_attempt_are_killed_until_they_end(tmp_path, backend, monkeypatch, ranks):
-    async def wait_for_exit(supervisor):
-        while sum(call.args[0].rank == supervisor.rank for call in backend.kill_job.call_args_list) < 2:
-            await asyncio.sleep(0.01)
+def write_journal(path, later_records, *, retry_id="", task_count=1, is_joint=True):
+    """Each task has a worker with its index, and a submitted pilot."""
+    indexes = range(task_count)
+    tasks, thread_counts = encode_task_set(indexes), dict.fromkeys(indexes, 1)
+    first_records = [
+        records.AttemptOpened(1, retry_id, RevokePolicy.STOP, tasks, thread_counts, is_joint, True),
+        records.PilotsRequested(0, tuple((index,) for index in indexes)),
+        records.PilotsSubmitted(0, task_count, "7"),
+    ]
+    path.mkdir(parents=True)
+    (directory := AttemptDirectory(path)).journal_path.write_bytes(
+        journal.encode_records(first_records + later_records)
+    )
+    return directory
 
-    (directory := JobDirectory(tmp_path / "jobs/1-0-0")).run_path.mkdir(parents=True)
+
+FINISHED_RECORDS = [
+    records.CommandIssued(0, api.AssignTask(0, 0)),
+    *(records.EventReceived(0, event) for event in (api.TaskStarted(0), api.TaskEnded(api.ShareResult(0)))),
+    records.PilotEnded(0, None, ""),
+]
+
+
+@pytest.mark.parametrize("is_joint", [True, False], ids=["shares", "tasks"])
+def test_pilots_of_an_unknown_attempt_are_cancelled(tmp_path, backend, is_joint):
+    directory = write_journal(tmp_path / "jobs/1-0-0", [], task_count=2, is_joint=is_joint)
     directory.launch_path.touch()
-    directory.handle_path.write_text(TASK_JOB_HANDLE)
-    for rank in ranks:
-        JobDirectory(directory.path, rank).handle_path.write_text("7")
-    backend.wait_for_exit = wait_for_exit
-    monkeypatch.setattr(runner, "KILL_DELAY", 0.01)
     run_agent_until(tmp_path, ClusterState(), lambda _: not directory.launch_path.exists())
-    kill_counts = Counter(call.args[0].rank for call in backend.kill_job.call_args_list)
-    assert sorted(kill_counts) == ranks and min(kill_counts.values()) >= 2
+    assert backend.cancel_pilots.call_args.args[1] == [0, 1]
+
+
+@pytest.mark.parametrize("name", ["handle", "journal"], ids=["release_0_3", "damaged"])
+def test_attempt_without_a_readable_journal_is_not_launched_again(tmp_path, backend, name):
+    (path := tmp_path / "jobs/1-0-0/run").mkdir(parents=True)
+    (results_path := path / "0.results").touch()
+    (path.parent / name).write_bytes(b"7" * 100)
+    state = prepare_agent(tmp_path, JobStatus(1, JobState.RUNNING), Attempt(1, 0, 0.0, RevokePolicy.STOP, (0,)))
+    [report] = run_agent_until(tmp_path, state, lambda each: any(report.state.is_final for report in each.reports))
+    assert (report.reason_code, report.has_seen_exit) == ("workers_lost", False)
+    assert results_path.exists() == (name == "journal"), "its removal stops a supervisor of release 0.3"
 
 
 @pytest.mark.parametrize("has_record", [False, True])
 @pytest.mark.parametrize(("retry_id", "expected_state"), [("first", "completed"), ("after a restore", "failed")])
 def test_results_count_only_for_the_retry_that_produced_them(tmp_path, backend, has_record, retry_id, expected_state):
-    (directory := JobDirectory(tmp_path / "jobs/1-1-0")).run_path.mkdir(parents=True)
-    directory.handle_path.write_text("7")
-    directory.retry_id_path.write_text("first")
-    directory.get_results_path(0).write_text('{"index": 0}\n')
+    write_journal(tmp_path / "jobs/1-1-0", FINISHED_RECORDS, retry_id="first")
     outcome = JobReport(1, 1, JobState.COMPLETED)
     record = Attempt(1, 1, 0.0, RevokePolicy.STOP, (0,), outcome=outcome, retry_id="first") if has_record else None
     state = prepare_agent(tmp_path, JobStatus(1, JobState.RUNNING, attempt=1, retry_id=retry_id), record)
-    backend.configure_mock(
-        progress_interval=60, get_wait=Mock(return_value=None), **{"wait_for_exit.return_value": None}
-    )
-    launch_workers = AsyncMock(side_effect=UsageError("no account"))
+    launch_attempt = AsyncMock(side_effect=UsageError("no account"))
     [report] = run_agent_until(
         tmp_path,
         state,
         lambda job_runner: any(report.state.is_final and report.retry_id == retry_id for report in job_runner.reports),
-        launch_workers=launch_workers,
+        launch_attempt=launch_attempt,
     )
-    assert (report.state, launch_workers.called) == (expected_state, expected_state == "failed")
+    assert (report.state, launch_attempt.called) == (expected_state, expected_state == "failed")

@@ -99,7 +99,7 @@ def test_snapshot_replaces_parsing_until_the_configuration_changes(tmp_path, mon
     write_config(tmp_path, dict(zip(SITES, (1, 2, 3), strict=True)))
     expected_config = config.load_config(config_path)
     monkeypatch.setenv(config.SNAPSHOT_FILE_VARIABLE, str(snapshot_path))
-    snapshot_path.write_bytes(config.encode_snapshot(config_path, config_path.read_bytes()))
+    snapshot_path.write_bytes(config.encode_snapshot(config_path.read_bytes(), expected_config))
     with monkeypatch.context() as patch:
         patch.delattr(config, "read_toml")
         assert config.load_config(config_path) == expected_config

@@ -1,98 +1,138 @@
-"""What Slurm's events mean for a job with tasks, whose workers are Slurm jobs of their own."""
+"""Replies of Slurm that the cluster tests do not produce, from stub executables."""
 
 import asyncio
-from unittest.mock import AsyncMock, Mock
+import os
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from costage.agent.compute import slurm
-from costage.agent.compute.backend import describe_launch_error
-from costage.agent.compute.supervisors import TaskSupervisors
-from costage.agent.compute.tracker import Attempt
-from costage.model.errors import UnavailableError
-from costage.model.jobs import TASKS_LOST_CODE, JobState, RevokePolicy, TaskGrant
-from costage.model.tasks import encode_task_set
-from costage.worker.job_directory import JobDirectory
-from costage.worker.report import Progress, write_report
+from costage.agent.compute.backend import Allocation, PilotGroup, PilotRequest
 
-
-class FakeSlurmBackend(slurm.SlurmBackend):
-    progress_interval = 0.01
-
-    def __init__(self, states):
-        super().__init__(slurm.SlurmOptions(job_directory="/jobs", partition="costage"))
-        self.states = states
-
-    async def _run_command(self, *arguments):
-        if "--state=PENDING" not in arguments:
-            rank = int(arguments[1].rpartition(".")[2])
-            self.states[rank] = "CANCELLED" if self.states[rank] == "RUNNING" else self.states[rank]
-        return ""
-
-    async def _fetch_state(self, directory, slurm_id):
-        return self.states[directory.rank], "None", False
-
-    async def _wait_for_change(self, *_):
-        await asyncio.sleep(0.01)
+TICKET = '{"secret": "it\'s secret"}'
 
 
 @pytest.fixture
-def directory(tmp_path):
-    """Two supervisors run one task each."""
-    (directory := JobDirectory(tmp_path)).run_path.mkdir()
-    for rank in range(2):
-        JobDirectory(tmp_path, rank).handle_path.write_text(str(rank))
-        write_report(directory.get_progress_path(rank), Progress(encode_task_set([rank])))
-    return directory
+def install_stub(tmp_path, monkeypatch):
+    def install_stub(name, script):
+        (path := tmp_path / name).write_text(f'#!/bin/sh\ncd {tmp_path}; echo "$@" >> {name}.calls\n{script}\n')
+        path.chmod(0o755)
+
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    monkeypatch.setattr(slurm, "MIN_POLL_INTERVAL", 0.01)
+    install_stub("sinfo", "echo 0/8/0/8 4000 2:00:00")
+    install_stub("scancel", "")
+    return install_stub
 
 
-def follow_job(directory, states, policy=RevokePolicy.STOP):
-    """Return the interruption, the codes of the notices, and whether the second worker was left running."""
+def create_backend(**options):
+    return slurm.SlurmBackend(slurm.SlurmOptions(partition="costage", **options))
 
-    async def run_supervisors():
-        backend, grant = FakeSlurmBackend(dict(enumerate(states))), TaskGrant(1, 0, 2, encode_task_set([0, 1]))
-        attempt = Attempt(1, 0, 0.0, policy, (0, 1), max_width=2)
-        supervisors = TaskSupervisors(backend, directory, attempt, lambda: grant, lambda: 1.0, AsyncMock(), True)
-        exit_task = asyncio.create_task(supervisors.wait_for_exit(Mock()))
-        async with asyncio.timeout(60):
-            while 0 in supervisors._pool.supervisors and not (states[0] == "SUSPENDED" and len(backend._waits) == 2):
-                await asyncio.sleep(0.01)
-            codes = [notice.reason_code for notice in await supervisors.read_notices()]
-            is_running, backend.states = backend.states[1] == "RUNNING", dict.fromkeys([0, 1], "COMPLETED")
-            interruption = await exit_task
-        return interruption and (interruption.state, interruption.reason_code), codes, is_running
 
-    return asyncio.run(run_supervisors())
+def start_pilots(backend, count=1, *, is_joint=False):
+    request = PilotRequest(
+        Path("/1-0-0"), Mock(get_spawn_options=dict), Allocation(1, None), TICKET, 10, count, is_joint
+    )
+    return backend.start_pilots(request)
+
+
+async def watch_groups(backend, groups):
+    """Return the last status by rank. Each group is that of the job with its handle as id."""
+    statuses, polling = {}, asyncio.create_task(backend.run_forever())
+    async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
+        for group in groups:
+            ranks = range(group.first_rank, group.first_rank + group.count)
+            tasks.create_task(backend.watch_pilots(Path(f"/{group.handle}-0-0"), group, ranks, statuses.__setitem__))
+    polling.cancel()
+    return statuses
+
+
+def test_one_command_submits_an_array_and_no_argument_has_the_ticket(install_stub, tmp_path):
+    install_stub("sbatch", "cat > script; echo '7;cluster'")
+    install_stub("python", 'echo "$COSTAGE_PILOT_RANK $COSTAGE_PILOT_TICKET" > pilot')
+    submission = asyncio.run(start_pilots(create_backend(python=str(tmp_path / "python")), 100))
+    [call] = (tmp_path / "sbatch.calls").read_text().splitlines()
+    assert (submission.count, submission.handle) == (100, "7") and "--array=0-99" in call
+    assert os.system(f"SLURM_ARRAY_TASK_ID=5 sh {tmp_path}/script > /dev/null") == 0
+    assert (tmp_path / "pilot").read_text() == f"15 {TICKET}\n"
+    assert "secret" not in call + (tmp_path / "python.calls").read_text()
 
 
 @pytest.mark.parametrize(
-    ("state", "policy", "expected"),
+    ("script", "expected_code"),
     [
-        ("CANCELLED", "stop", ((JobState.CANCELLED, "cancelled"), [], False)),
-        ("PREEMPTED", "stop", ((JobState.REVOKED, "preempted"), [], False)),
-        ("TIMEOUT", "stop", ((JobState.REVOKED, "time_limit"), [], False)),
-        ("PREEMPTED", "requeue", ((JobState.REVOKED, "preempted"), ["preempted"], True)),
-        ("OUT_OF_MEMORY", "stop", ((JobState.FAILED, "out_of_memory"), ["out_of_memory"], True)),
-        ("NODE_FAIL", "stop", (None, [], True)),
-        ("SUSPENDED", "stop", (None, ["suspended"], True)),
+        ("echo Invalid account or account/partition combination specified", "launch_failed"),
+        ("echo Requested node configuration is not available", "launch_failed"),
+        ("echo QOSMaxWallDurationPerJobLimit", "launch_failed"),
+        ("echo AssocMaxSubmitJobLimit; echo Job violates accounting/QOS policy", None),
+        ("echo Slurm temporarily unable to accept job, sleeping and retrying; exec sleep 1000", None),
+        ("echo Unable to contact slurm controller", None),
+        ("echo Munge encode failed; echo Invalid authentication credential", None),
+        ("echo the site filter is being updated", None),
     ],
 )
-def test_event_of_one_worker(directory, state, policy, expected):
-    assert follow_job(directory, [state, "RUNNING"], RevokePolicy(policy)) == expected
+def test_only_an_invalid_request_fails_the_job(install_stub, script, expected_code):
+    install_stub("sbatch", f"exec >&2; {script}; exit 1")
+    submission, message = asyncio.run(start_pilots(create_backend())), script.partition(";")[0].removeprefix("echo ")
+    assert submission.count == 0 and message in (submission.failure or submission.deferral).reason
+    assert (submission.failure and submission.failure.reason_code) == expected_code
 
 
-def test_agents_own_cancellation_does_not_cancel_the_job_after_a_restart(directory):
-    asyncio.run(FakeSlurmBackend({0: "RUNNING"}).kill_job(JobDirectory(directory.path, 0)))
-    assert follow_job(directory, ["CANCELLED", "RUNNING"]) == (None, [], True)
+def test_launch_in_a_long_outage_of_the_controller_requeues_the_job(install_stub):
+    install_stub("sbatch", "echo Unable to contact slurm controller >&2; exit 1")
+    assert asyncio.run(start_pilots(create_backend(start_timeout=1e-9))).failure.reason_code == "tasks_lost"
 
 
-@pytest.mark.parametrize(
-    ("message", "expected_code"),
-    [("Unable to contact slurm controller", TASKS_LOST_CODE), ("Invalid account", "launch_failed")],
-)
-def test_launch_in_an_outage_of_the_controller_requeues_the_job(directory, message, expected_code):
-    backend = FakeSlurmBackend({})
-    backend._controller_timeout, backend._run_command = -1, AsyncMock(side_effect=UnavailableError(message))
-    with pytest.raises(UnavailableError) as error_info:
-        asyncio.run(backend.start_supervisors(directory, Mock(), Mock()))
-    assert describe_launch_error(error_info.value).reason_code == expected_code
+@pytest.mark.parametrize("message", ["Invalid job array specification", "AssocMaxSubmitJobLimit"])
+def test_array_shrinks_to_a_limit(install_stub, message):
+    install_stub("sbatch", f'case "$*" in *--array=0-[1-4]\\ *) echo 7;; *) echo {message} >&2; exit 1;; esac')
+    submission = asyncio.run(start_pilots(create_backend(), 40))
+    assert submission.count == 5 and message in submission.deferral.reason
+
+
+def test_one_query_gives_the_end_of_every_pilot_of_every_job(install_stub, tmp_path):
+    states = ["CANCELLED N/A 0", "PREEMPTED N/A 0", "COMPLETED 2026-01-01 0", "TIMEOUT N/A 0", "OUT_OF_MEMORY N/A 0"]
+    states += ["NODE_FAIL N/A 0", "COMPLETED N/A 0", "FAILED N/A 32512", "FAILED N/A 69:0"]
+    rows = [f"costage-7-0-0 7 {index} {state} None" for index, state in enumerate(states)]
+    rows += ["costage-8-0-0 8 N/A NODE_FAIL N/A 0 None", "another-name 9 N/A RUNNING N/A 0 None"]
+    install_stub("squeue", "\n".join(f"echo {row}" for row in rows))
+    groups = [PilotGroup("7", 0, 10, False), PilotGroup("8", 10, 2, True), PilotGroup("9", 12, 1, False)]
+    statuses = asyncio.run(watch_groups(create_backend(python="/opt/python"), groups))
+    assert [
+        status.interruption.reason_code if status.interruption else status.error
+        for _, status in sorted(statuses.items())
+    ] == [
+        *("cancelled", "preempted", "preempted", "time_limit", "out_of_memory", "node_failure", ""),
+        *(
+            "/opt/python does not exist on the compute node",
+            "it could not connect from the compute node to the agent",
+            "",
+        ),
+        *("node_failure", "node_failure", ""),
+    ]
+    assert len((tmp_path / "squeue.calls").read_text().splitlines()) == 1
+
+
+@pytest.mark.parametrize("state", ["RESV_DEL_HOLD", "REQUEUE_HOLD"])
+def test_job_that_slurm_holds_is_revoked_after_the_start_timeout(install_stub, state):
+    install_stub(
+        "squeue",
+        f"[ -e scancel.calls ] && state=CANCELLED || state={state}; echo costage-7-0-0 7 N/A $state N/A 0 None",
+    )
+    statuses = asyncio.run(watch_groups(create_backend(start_timeout=0.0), [PilotGroup("7", 0, 1, False)]))
+    assert statuses[0].interruption.reason_code == "start_deadline"
+
+
+def test_job_whose_submission_got_no_reply_is_cancelled(install_stub, tmp_path):
+    async def submit_twice():
+        backend = create_backend()
+        assert not (await start_pilots(backend)).count
+        await watch_groups(backend, [PilotGroup("1", 11, 1, False)])
+
+    install_stub("sbatch", "echo Socket timed out on send/recv operation >&2; exit 1")
+    install_stub(
+        "squeue", "[ -e scancel.calls ] || for id in 1 6; do echo costage-1-0-0 $id N/A PENDING N/A 0 None; done"
+    )
+    asyncio.run(submit_twice())
+    assert (tmp_path / "scancel.calls").read_text() == "6\n"

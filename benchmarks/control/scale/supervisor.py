@@ -1,8 +1,7 @@
-"""A supervisor that takes and reports tasks like the real one, but sleeps instead of running their commands."""
+"""A pilot that takes and reports tasks like the real one, but sleeps instead of running their commands."""
 
-import itertools
+import os
 import random
-import sys
 import threading
 import time
 from functools import partial
@@ -11,45 +10,44 @@ from pathlib import Path
 import msgspec
 
 from costage.model.jobs import WorkerUsage
+from costage.protocol import pilot_api as api
 from costage.protocol.worker_api import Reservation
-from costage.worker.job_directory import JobDirectory, Launch, ShareResult
-from costage.worker.report import REPORT_INTERVAL, SupervisorReport, write_report
-from costage.worker.task_queue import ProgressRecorder, TaskQueue
+from costage.worker.pilot.link import AgentLink
 
 MEAN_TASK_DURATION = 26.0
 """That of a file of 1.3 GB at 50 MB/s."""
-_POLLS_PER_REPORT = 5
 _build_usage = partial(WorkerUsage, wait_time=0, fault_wait_time=0, cpu_time=0, peak_memory_size=0)
 
 
-def run_worker(queue: TaskQueue, recorder: ProgressRecorder, results_path: Path, worker_index: int) -> None:
-    while tasks := queue.take_task(worker_index):
-        time.sleep(random.uniform(0, 2 * MEAN_TASK_DURATION))
-        recorder.record_exit(task_index := tasks[0].index)
-        with results_path.open("ab") as results:
-            results.write(msgspec.json.encode(ShareResult(task_index)) + b"\n")
-        recorder.record_success(task_index)
-        queue.release_worker()
+def run_worker(link: AgentLink, worker_index: int) -> None:
+    while link.wait_for_task(worker_index):
+        if task := link.start_task(worker_index):
+            time.sleep(random.uniform(0, 2 * MEAN_TASK_DURATION))
+            link.send_event(api.TaskExited(task.index))
+            link.save_event(api.TaskSucceeded(task.index))
+            link.send_event(api.TaskEnded(api.ShareResult(task.index)))
 
 
 def main() -> None:
-    directory, rank, started_at = JobDirectory(Path(sys.argv[1])), int(sys.argv[2]), time.monotonic()
-    launch = msgspec.json.decode(directory.launch_path.read_bytes(), type=Launch)
-    rate = msgspec.json.decode(launch.environment["COSTAGE_RESERVATION"], type=Reservation).rate
-    recorder = ProgressRecorder(directory.get_progress_path(rank))
-    queue, indexes = TaskQueue(directory, launch, rank, recorder), range(launch.worker_count)
-    arguments = queue, recorder, directory.get_results_path(rank)
-    for index in indexes:
-        threading.Thread(target=run_worker, args=(*arguments, index), daemon=True).start()
-    for sequence in itertools.count():
-        run_time, is_final = time.monotonic() - started_at, threading.active_count() == 1
-        usages = [_build_usage(index=index, read_size=int(rate * run_time), run_time=run_time) for index in indexes]
-        write_report(directory.get_report_path(rank), SupervisorReport(sequence, usages, [], is_final))
-        if is_final:
+    ticket, started_at = msgspec.json.decode(os.environ[api.TICKET_VARIABLE], type=api.Ticket), time.monotonic()
+    link = AgentLink(ticket, int(os.environ[api.RANK_VARIABLE]))
+    frame = link.join_attempt()
+    rate = msgspec.json.decode(frame.launch.environment["COSTAGE_RESERVATION"], type=Reservation).rate
+    link.start(has_lost_files=lambda: not Path(ticket.scratch_directory).exists())
+    threads = [threading.Thread(target=run_worker, args=(link, index), daemon=True) for index in frame.thread_counts]
+    for thread in threads:
+        thread.start()
+    while True:
+        run_time = time.monotonic() - started_at
+        usages = [
+            _build_usage(index=index, read_size=int(rate * run_time), run_time=run_time)
+            for index in frame.thread_counts
+        ]
+        if link.is_stopping or not (threads := [thread for thread in threads if thread.is_alive()]):
+            link.save_event(api.PilotClosed(usages))
             return
-        for _ in range(_POLLS_PER_REPORT):
-            queue.load_assignments()
-            time.sleep(REPORT_INTERVAL / _POLLS_PER_REPORT)
+        link.report_usages(usages)
+        threads[0].join(api.HEARTBEAT_INTERVAL)
 
 
 if __name__ == "__main__":

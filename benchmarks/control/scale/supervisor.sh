@@ -1,4 +1,3 @@
 #!/bin/sh
-# Replaces the local backend's `python`, whose last two arguments are the job directory and the rank.
-shift $(($# - 2))
-cd "$(dirname "$0")/../../.." && exec .venv/bin/python -m benchmarks.control.scale.supervisor "$@"
+# Replaces the local backend's `python`.
+cd "$(dirname "$0")/../../.." && exec .venv/bin/python -m benchmarks.control.scale.supervisor

@@ -11,6 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from costage.agent.attempts import AttemptGate
+from costage.agent.compute.pilot_server import PilotServer
 from costage.agent.compute.requests import SiteJobRequests
 from costage.agent.compute.runner import JobRunner
 from costage.agent.leases import LeaseKeeper
@@ -123,7 +124,9 @@ class AgentService:
             upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
         }
         self._server = RpcServer(security_directory, self._handlers, gate.handle_request, self._get_revision)
-        self._server.application.add_routes([*monitor.routes, *follower.routes])
+        self._server.application.add_routes(
+            [*monitor.routes, *follower.routes, *PilotServer(self._jobs.find_run).routes]
+        )
 
     def _get_revision(self) -> Revision | None:
         """The reply to each report renews it, so a client's first change needs no further round trip to the broker."""
@@ -182,6 +185,7 @@ class AgentService:
 
     def _handle_broker_reply(self, sent_at: float, reply: AgentReply) -> None:
         self._reconciler.handle_broker_reply(sent_at, reply)
+        self._jobs.handle_broker_reply()
 
     def _build_report(self) -> AgentReport:
         return replace(

@@ -20,7 +20,17 @@ from costage.model.errors import (
 )
 from costage.model.imports import deferred_import_lock
 from costage.model.jobs import ANY_SITE, JobKind, JobState
-from costage.protocol.job_api import CancelJob, GetJob, JobView, LogChunk, Logs, ReadLogs, ReleaseReservation, RetryJob
+from costage.protocol.job_api import (
+    CancelJob,
+    GetJob,
+    JobView,
+    LogChunk,
+    LogCursor,
+    Logs,
+    ReadLogs,
+    ReleaseReservation,
+    RetryJob,
+)
 from costage.protocol.rpc_base import Request
 from costage.protocol.worker_api import IssueJobToken, ReportReadFailure
 
@@ -106,23 +116,23 @@ class Job:
 
         Raises UnavailableError if some of a completed job's output is missing, or that of the failed tasks.
         """
-        offsets: dict[str, int] = {}
+        cursors: dict[str, LogCursor] = {}
         for status in self.watch_status(interval=0.25) if follow else [self.get_status()]:
             if follow and not status.state.is_final and _has_logs(status) and status.site != ANY_SITE:
                 with contextlib.suppress(UnavailableError):
-                    yield from self._read_site_logs(status.site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT))
+                    yield from self._read_site_logs(status.site, cursors, LOG_POLL_TIMEOUT)
         if not _has_logs(status):
             return
         if status.state == JobState.COMPLETED:
-            yield from self._read_completed_logs(status, offsets)
+            yield from self._read_completed_logs(status, cursors)
             return
         attempts: set[int] = set()
         # The job has no site between two attempts.
         for site in self._list_compute_sites(status) if status.site == ANY_SITE else [status.site]:
             if follow:
-                logs = yield from self._read_final_logs(site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT))
+                logs = yield from self._read_final_logs(site, cursors)
             else:
-                logs = yield from self._read_site_logs(site, ReadLogs(self.id, offsets))
+                logs = yield from self._read_site_logs(site, cursors)
             attempts |= logs.attempts
         if status.attempt not in attempts and _has_ended_after_launch(status):
             raise UnavailableError(f"the logs of attempt {status.attempt} are missing: its job directory was removed")
@@ -136,10 +146,10 @@ class Job:
 
     def read_attempt_logs(self, attempt: int) -> Iterator[LogChunk]:
         """Yield the output of one attempt, counted from 0, whichever site ran it."""
-        errors, request = [], ReadLogs(self.id, {}, attempt=attempt)
+        errors = []
         for name in self._list_compute_sites(self.get_status(), includes_closed=True):
             try:
-                logs = yield from self._read_site_logs(name, request)
+                logs = yield from self._read_site_logs(name, {}, attempt=attempt)
             except UnavailableError as error:
                 errors.append(error)
             else:
@@ -148,13 +158,13 @@ class Job:
         message = f"the logs of attempt {attempt} are missing: it has not started, or its job directory was removed"
         raise errors[0] if errors else UnavailableError(message)
 
-    def _read_completed_logs(self, status: JobView, offsets: dict[str, int]) -> Iterator[LogChunk]:
+    def _read_completed_logs(self, status: JobView, cursors: dict[str, LogCursor]) -> Iterator[LogChunk]:
         indexes: frozenset[int] = frozenset()
         task_count = status.task_count - status.excluded_task_count
         cause = "their job directory was removed"
         for site in self._list_compute_sites(status, includes_closed=True):
             try:
-                logs = yield from self._read_final_logs(site, ReadLogs(self.id, offsets, LOG_POLL_TIMEOUT, indexes))
+                logs = yield from self._read_final_logs(site, cursors, indexes)
                 indexes |= logs.completed_indexes
             except UnavailableError as error:
                 cause = str(error)
@@ -162,23 +172,32 @@ class Job:
                 return
         raise UnavailableError(f"the logs of {task_count - len(indexes)} of {task_count} tasks are missing: {cause}")
 
-    def _read_final_logs(self, site: str, request: ReadLogs) -> Generator[LogChunk, None, Logs]:
+    def _read_final_logs(
+        self, site: str, cursors: dict[str, LogCursor], excluded_indexes: frozenset[int] = frozenset()
+    ) -> Generator[LogChunk, None, Logs]:
         # The workers of a cancelled or revoked job may write until their grace period ends.
         deadline = time.monotonic() + self._session.config.grace_period + LOG_POLL_TIMEOUT
         while True:
-            logs = yield from self._read_site_logs(site, request)
+            logs = yield from self._read_site_logs(site, cursors, LOG_POLL_TIMEOUT, excluded_indexes)
             if logs.is_finished or time.monotonic() >= deadline:
                 return logs
 
-    def _read_site_logs(self, site: str, request: ReadLogs) -> Generator[LogChunk, None, Logs]:
-        """Yield chunks and advance the request's offsets until none arrives in time. Return the last reply."""
+    def _read_site_logs(
+        self,
+        site: str,
+        cursors: dict[str, LogCursor],
+        wait_seconds: float = 0.0,
+        excluded_indexes: frozenset[int] = frozenset(),
+        attempt: int | None = None,
+    ) -> Generator[LogChunk, None, Logs]:
+        """Yield chunks and advance the site's cursor until none arrives in time. Return the last reply."""
         if all(each.name != site for each in self._session.config.sites):
             raise UnavailableError(f"the site {site} of job {self.id} is not in the configuration")
         while True:
+            request = ReadLogs(self.id, cursors.get(site, LogCursor()), wait_seconds, excluded_indexes, attempt)
             logs = self._session.call(request, site=site)
-            for chunk in logs.chunks:
-                request.offsets[chunk.log_name] = chunk.end_offset
-                yield chunk
+            cursors[site] = logs.cursor
+            yield from logs.chunks
             if logs.is_finished or not logs.chunks:
                 return logs
 

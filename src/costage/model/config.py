@@ -1,7 +1,6 @@
 """The cluster configuration file. In memory, sizes are bytes, rates bytes per second and durations seconds."""
 
 import contextlib
-import functools
 import math
 import os
 import tomllib
@@ -297,10 +296,9 @@ class _Snapshot(msgspec.Struct):
     config: ClusterConfig
 
 
-@functools.lru_cache(1)
-def encode_snapshot(path: Path, source: bytes) -> bytes:
-    """Return the parsed form of `source`, the content of `path`. It saves each worker 0.2 ms for each server."""
-    return msgspec.msgpack.encode(_Snapshot(source, load_config(path)))
+def encode_snapshot(source: bytes, config: ClusterConfig) -> bytes:
+    """`config` is the parsed form of a file's content, `source`. It saves each worker 0.2 ms for each server."""
+    return msgspec.msgpack.encode(_Snapshot(source, config))
 
 
 def load_config(path: Path) -> ClusterConfig:

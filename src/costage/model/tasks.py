@@ -51,11 +51,11 @@ def update_excluded_tasks(job: Job, sizes: Sequence[int]) -> Job:
     return replace(job, excluded_tasks=tuple(indexes))
 
 
-def _encode_mask(mask: int) -> bytes:
+def encode_mask(mask: int) -> bytes:
     return mask.to_bytes((mask.bit_length() + 7) // 8, "little")
 
 
-def _decode_mask(bitmap: bytes) -> int:
+def decode_mask(bitmap: bytes) -> int:
     return int.from_bytes(bitmap, "little")
 
 
@@ -73,19 +73,19 @@ def decode_task_set(bitmap: bytes) -> set[int]:
 
 
 def unite_task_sets(first: bytes, second: bytes) -> bytes:
-    return _encode_mask(_decode_mask(first) | _decode_mask(second))
+    return encode_mask(decode_mask(first) | decode_mask(second))
 
 
 def subtract_task_set(bitmap: bytes, removed: bytes) -> bytes:
-    return _encode_mask(_decode_mask(bitmap) & ~_decode_mask(removed))
+    return encode_mask(decode_mask(bitmap) & ~decode_mask(removed))
 
 
 def intersect_task_sets(first: bytes, second: bytes) -> bytes:
-    return _encode_mask(_decode_mask(first) & _decode_mask(second))
+    return encode_mask(decode_mask(first) & decode_mask(second))
 
 
 def count_task_set(bitmap: bytes) -> int:
-    return _decode_mask(bitmap).bit_count()
+    return decode_mask(bitmap).bit_count()
 
 
 def get_unfinished_tasks(job: Job, status: JobStatus) -> bytes:
@@ -93,7 +93,7 @@ def get_unfinished_tasks(job: Job, status: JobStatus) -> bytes:
         return b""
     # Release 0.1 recorded only these indexes.
     indexes = None if job.spec.files_per_task else status.failed_worker_indexes or status.worker_indexes
-    candidates = encode_task_set(indexes) if indexes else _encode_mask((1 << count_tasks(job)) - 1)
+    candidates = encode_task_set(indexes) if indexes else encode_mask((1 << count_tasks(job)) - 1)
     return subtract_task_set(candidates, status.finished_tasks)
 
 

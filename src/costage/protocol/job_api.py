@@ -152,6 +152,17 @@ class LogChunk(msgspec.Struct, frozen=True):
     end_offset: int
 
 
+class LogCursor(msgspec.Struct, frozen=True):
+    """How far a reader has got at one site. Its size does not depend on the number of tasks."""
+
+    start_offsets: dict[str, int] = {}
+    """By attempt, the part of its journal that has been delivered."""
+    end_offsets: dict[str, int] = {}
+    """Set while the next part takes several replies."""
+    last_entry: tuple[int, int, int] = (-1, 0, 0)
+    """The position within that part."""
+
+
 class Logs(msgspec.Struct, frozen=True):
     chunks: list[LogChunk]
     is_finished: bool
@@ -160,14 +171,15 @@ class Logs(msgspec.Struct, frozen=True):
     """In the last reply about a completed job: the shares whose whole standard output is at this site."""
     attempts: frozenset[int] = frozenset()
     """Those of the requested attempts whose job directory is at this site."""
+    cursor: LogCursor = LogCursor()
 
 
 class ReadLogs(Request[Logs], frozen=True):
     """Sent to the agent of the job's site."""
 
     job_id: int
-    offsets: dict[str, int]
-    """The latest `end_offset` of each `log_name`."""
+    cursor: LogCursor
+    """That of the site's previous reply."""
     wait_seconds: float = 0.0
     excluded_indexes: frozenset[int] = frozenset()
     attempt: int | None = None

@@ -60,14 +60,24 @@ def create_server_context(security_directory: str | Path) -> ssl.SSLContext:
     return context
 
 
-def create_client_context(security_directory: str | Path, *, with_certificate: bool = False) -> ssl.SSLContext:
-    """Return a context that trusts only the cluster's CA. etcd requires `with_certificate`."""
-    context = _ClientContext(ssl.PROTOCOL_TLS_CLIENT)
+def _configure_client_context(context: ssl.SSLContext) -> None:
     # The CA signs only service certificates, and all services are equally trusted. A host name check would add
     # nothing, and every added server would need a new certificate.
     context.check_hostname = False
     # With OpenSSL 3.0, a handshake over the default group, X25519, takes five times the CPU time on both sides.
     context.set_ecdh_curve("prime256v1")
+
+
+def create_authority_context(certificates: str) -> ssl.SSLContext:
+    """Return a client context that trusts only `certificates`, the content of the cluster's CA file."""
+    _configure_client_context(context := ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+    context.load_verify_locations(cadata=certificates)
+    return context
+
+
+def create_client_context(security_directory: str | Path, *, with_certificate: bool = False) -> ssl.SSLContext:
+    """Return a context that trusts only the cluster's CA. etcd requires `with_certificate`."""
+    _configure_client_context(context := _ClientContext(ssl.PROTOCOL_TLS_CLIENT))
     path = context.authority_path = Path(security_directory, CA_CERTIFICATE_FILE).absolute()
     try:
         context.load_authorities()

@@ -28,6 +28,14 @@ class TaskStart(msgspec.Struct, frozen=True, tag=True):
     """The files of the task that the worker will probably run next."""
 
 
+class NextFiles(msgspec.Struct, frozen=True, tag=True):
+    """`TaskStart.next_paths` that a supervisor has learned only after the start."""
+
+    last_path: str
+    """Of the running task."""
+    paths: list[str]
+
+
 class RunStart(msgspec.Struct, frozen=True, tag=True):
     """What a supervisor tells its mount before a `{file}` command runs on a further file of its task."""
 

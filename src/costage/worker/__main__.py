@@ -1,18 +1,18 @@
-"""`python -m costage.worker JOB_DIRECTORY [RANK]`
-
-With a rank, it takes ready tasks. Otherwise it runs all of the job's shares or, as a Slurm task, one of them.
-"""
+"""`python -m costage.worker`: a pilot. A backend starts it with `TICKET_VARIABLE` and `RANK_VARIABLE`."""
 
 import contextlib
 import os
 import resource
 import sys
-from pathlib import Path
+import traceback
 
 import msgspec
 
 from costage.model.processes import raise_descriptor_limit
-from costage.worker.job_directory import JobDirectory, Launch, Share
+from costage.protocol import pilot_api as api
+from costage.worker.pilot.directory import PilotDirectory
+from costage.worker.pilot.link import AgentLink, JoinError
+from costage.worker.process_tree import kill_descendants
 from costage.worker.supervisor import WorkerSupervisor
 
 # The variables that describe the allocation replace the submitter's.
@@ -20,31 +20,59 @@ _ALLOCATION_PREFIXES = ("SLURM", "CUDA_VISIBLE_DEVICES")
 _LONG_COMMAND_STACK_SIZE = 24 << 20
 
 
-def _raise_stack_limit(launch: Launch) -> None:
+def _raise_stack_limit(launch: api.Launch) -> None:
     """Linux limits a command line to a quarter of the stack, and to 6 MiB."""
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_STACK)
-    size = max((sum(len(path.encode()) + 64 for path in share.paths) for share in launch.shares), default=0)
-    if 0 <= soft_limit < min(8 * size * launch.command.count("{files}"), _LONG_COMMAND_STACK_SIZE):
+    if 0 <= soft_limit < min(8 * launch.max_argument_size, _LONG_COMMAND_STACK_SIZE):
         with contextlib.suppress(ValueError):
             resource.setrlimit(resource.RLIMIT_STACK, (_LONG_COMMAND_STACK_SIZE, hard_limit))
 
 
-def main() -> None:
-    directory = JobDirectory(Path(sys.argv[1]))
-    launch = msgspec.json.decode(directory.launch_path.read_bytes(), type=Launch)
-    rank = os.environ.get("SLURM_PROCID")
+def _create_supervisor(link: AgentLink, directory: PilotDirectory, frame: api.AgentFrame) -> WorkerSupervisor:
+    launch = frame.launch
+    assert launch and frame.thread_counts
+    directory.apply_frame(frame)
     launch.environment.update({name: os.environ[name] for name in os.environ if name.startswith(_ALLOCATION_PREFIXES)})
+    launch.environment.update(directory.get_variables())
     # The client library, which saves the outputs, finds its configuration and the job's token here.
     os.environ.update(launch.environment)
     raise_descriptor_limit()
     _raise_stack_limit(launch)
-    if launch.supervisor_width:
-        rank = sys.argv[2]
-        first_index = int(rank) % launch.worker_count
-        workers = [Share(first_index + offset, 1, []) for offset in range(launch.supervisor_width)]
-    else:
-        workers = launch.shares if rank is None else [launch.shares[int(rank)]]
-    WorkerSupervisor(directory, launch, workers, int(rank or 0)).run_tasks()
+    return WorkerSupervisor(link, directory, launch, frame.thread_counts)
+
+
+def _run_pilot(ticket: api.Ticket, link: AgentLink, first_frame: api.AgentFrame) -> None:
+    def apply_frame(frame: api.AgentFrame) -> None:
+        with contextlib.suppress(OSError):  # The previous token is valid for another day.
+            directory.apply_frame(frame)
+
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.callback((directory := PilotDirectory(ticket)).close)
+            stack.callback((supervisor := _create_supervisor(link, directory, first_frame)).close)
+            link.start(apply_frame, supervisor.handle_frame, directory.is_lost)
+            closing = supervisor.run_tasks()
+        except Exception as error:
+            traceback.print_exc()
+            kill_descendants()
+            link.start()
+            reason = str(error) if isinstance(error, OSError) else repr(error)
+            closing = api.PilotClosed([], "supervisor_failed", reason.encode(errors="backslashreplace").decode())
+        with contextlib.suppress(ChildProcessError):
+            while True:
+                os.wait()
+        link.save_event(closing)
+
+
+def main() -> None:
+    ticket = msgspec.json.decode(os.environ.pop(api.TICKET_VARIABLE), type=api.Ticket)
+    link = AgentLink(ticket, int(os.environ.pop(api.RANK_VARIABLE)) + int(os.environ.get("SLURM_PROCID", "0")))
+    try:
+        first_frame = link.join_attempt()
+    except JoinError as error:
+        print(error, file=sys.stderr)
+        sys.exit(error.exit_status)
+    _run_pilot(ticket, link, first_frame)
     # Skips the interpreter's finalization, for which the job's end would wait.
     os._exit(0)
 

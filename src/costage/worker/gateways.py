@@ -12,11 +12,12 @@ from costage.client.counters import CounterDirectory
 from costage.model.config import ProcessConfig, load_config, split_address
 from costage.model.errors import CostageError
 from costage.protocol.gateway_api import GetLastFailure, connect_probe
+from costage.protocol.pilot_api import Launch
 from costage.protocol.rpc_sync import RpcClient
 from costage.protocol.token_discovery import LIBRARY_COPY_SUFFIX, TASK_SEPARATOR
 from costage.worker.errors import ShareError
 from costage.worker.gateway_connections import SCAN_INTERVAL, GatewayConnections
-from costage.worker.job_directory import JobDirectory, Launch
+from costage.worker.pilot.directory import PilotDirectory
 from costage.worker.task_tokens import TaskTokens
 
 _POLL_INTERVAL = 0.5
@@ -38,14 +39,14 @@ class GatewayMonitor:
     """Thread-safe."""
 
     def __init__(
-        self, directory: JobDirectory, launch: Launch, tokens: TaskTokens, reaper_ids: Mapping[int, int]
+        self, directory: PilotDirectory, launch: Launch, tokens: TaskTokens, reaper_ids: Mapping[int, int]
     ) -> None:
         config = load_config(Path(launch.environment["COSTAGE_CONFIG"]))
         self._gateways = config.gateways
         self._directory = directory
         self._site = launch.environment["COSTAGE_SITE"]
         self._client = RpcClient(config.security_directory, connect_probe)
-        texts = [*launch.command, *launch.environment.values(), *_iterate_scripts(launch)]
+        texts = [*launch.job.command, *launch.environment.values(), *_iterate_scripts(launch)]
         self._named_gateways = [each for each in config.gateways if any(_has_address(text, each) for text in texts)]
         self._failures: dict[ProcessConfig, _Failure] = {}
         """Each gateway's latest failure that concerns every task."""
@@ -84,7 +85,7 @@ class GatewayMonitor:
                 )
 
     def _list_used_gateways(self) -> list[ProcessConfig]:
-        names = self._directory.read_gateway_names()
+        names = self._directory.gateway_names
         return [gateway for gateway in self._gateways if gateway.name in names or gateway in self._named_gateways]
 
     def _list_task_gateways(self, worker_index: int, started_at: float, has_read: bool) -> list[ProcessConfig]:
@@ -119,8 +120,7 @@ class GatewayMonitor:
             time.sleep(SCAN_INTERVAL)
             self._connections.scan_sockets()
             gateways = {gateway for _, gateway in self._connections.connection_times.copy()}
-            with contextlib.suppress(OSError):
-                gateways.update(self._list_used_gateways())
+            gateways.update(self._list_used_gateways())
             for gateway in gateways - self._reply_times.keys():
                 self._reply_times[gateway] = time.monotonic()
                 threading.Thread(target=self._poll_gateway, args=[gateway], daemon=True).start()
@@ -171,7 +171,9 @@ def _has_address(text: str, gateway: ProcessConfig) -> bool:
 
 
 def _iterate_scripts(launch: Launch) -> Iterator[str]:
-    for argument in launch.command:
+    for argument in launch.job.command:
         with contextlib.suppress(OSError):
-            if (path := Path(launch.working_directory, argument)).is_file() and path.stat().st_size < _MAX_SCRIPT_SIZE:
+            if (
+                path := Path(launch.job.submit_directory, argument)
+            ).is_file() and path.stat().st_size < _MAX_SCRIPT_SIZE:
                 yield path.read_text(errors="replace")

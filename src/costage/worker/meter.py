@@ -1,7 +1,6 @@
 """The supervisor's meter: adds up each worker's counters, issues the notices, and reports to the agent."""
 
 import contextlib
-import itertools
 import os
 import random
 import shutil
@@ -9,7 +8,6 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from pathlib import Path
 
 from costage.client.counters import MOUNT_NAME, Counters, create_counter_directory
 from costage.client.starvation import (
@@ -33,11 +31,11 @@ from costage.model.jobs import (
     compute_reserved_rate,
     find_stop_notice,
 )
+from costage.protocol.pilot_api import HEARTBEAT_INTERVAL, Share
 from costage.protocol.worker_api import Reservation
 from costage.worker.errors import ShareError
-from costage.worker.job_directory import Share
 from costage.worker.mount_waits import is_waiting_for_mount
-from costage.worker.report import REPORT_INTERVAL, SupervisorReport, write_report
+from costage.worker.pilot.link import AgentLink
 from costage.worker.starved_task import StarvedTask
 from costage.worker.usage import measure_descendants
 
@@ -112,7 +110,7 @@ class SupervisorMeter:
     def __init__(
         self,
         reservation: Reservation,
-        report_path: Path,
+        link: AgentLink,
         on_notice: Callable[[int, Notice], None],
         task_grace_period: float | None = None,
     ) -> None:
@@ -127,13 +125,12 @@ class SupervisorMeter:
         self.stop_notice: Notice | None = None
         self.stop_notice_at = 0.0
         self._reservation = reservation
-        self._report_path = report_path
+        self._link = link
         self._on_notice = on_notice
         self._shares: dict[int, _ShareState] = {}
         self._workers: dict[str, _Worker] = {}
         self._counters: dict[str, Counters] = {}
         self._notices: list[Notice] = []
-        self._sequences = itertools.count()
         self._mounts: dict[int, tuple[int, Callable[[], bool]]] = {}
         self._first_heartbeat_deadline = 0.0
         self._observed_at = time.monotonic()
@@ -174,7 +171,7 @@ class SupervisorMeter:
         self._mounts |= dict.fromkeys(share_indexes, (share_indexes[0], is_running))
 
     def start(self) -> None:
-        self._write_report()
+        self._link.report_usages(self.list_usages())
         self._thread.start()
 
     def close(self) -> None:
@@ -184,7 +181,6 @@ class SupervisorMeter:
             for worker in share.workers:
                 if not self._notices and (notice := worker.meter.find_final_shortfall(self._get_rate())):
                     self._issue_notice(share_index, notice)
-        self._write_report(is_final=True)
         shutil.rmtree(self.directory.path, ignore_errors=True)
 
     def _get_rate(self) -> float:
@@ -195,21 +191,17 @@ class SupervisorMeter:
         is_closed = False
         while not is_closed:
             is_closed = self._observe_until_next_sample()
-            now, notice_count = time.monotonic(), len(self._notices)
+            now = time.monotonic()
             for notice in self.directory.read_new_notices():
                 self._record_notice(notice)
             self._open_new_counters()
             with self._task_lock:
                 self._check_workers(now, now - sampled_at)
             sampled_at = now
-            if (
-                is_closed
-                or len(self._notices) > notice_count
-                or now // REPORT_INTERVAL > reported_at // REPORT_INTERVAL
-            ):
+            if is_closed or now // HEARTBEAT_INTERVAL > reported_at // HEARTBEAT_INTERVAL:
                 reported_at = now
                 self._check_processes()
-                self._write_report()
+                self._link.report_usages(self.list_usages())
 
     def _observe_until_next_sample(self) -> bool:
         """Return whether the meter is closed. Random intervals cannot follow the period of a CPU quota."""
@@ -250,7 +242,9 @@ class SupervisorMeter:
         for share_index, share in self._shares.items():
             mount = self._mounts.get(share_index)
             # After a pause of the whole machine, the mount has had no time to run either.
-            is_mount_stalled = mount is not None and duration < REPORT_INTERVAL and self._is_mount_stalled(now, *mount)
+            is_mount_stalled = (
+                mount is not None and duration < HEARTBEAT_INTERVAL and self._is_mount_stalled(now, *mount)
+            )
             for worker in share.workers:
                 worker.take_sample(duration, is_mount_stalled and share.is_running)
                 rate = self._get_rate() * (share.is_running and not share.starvation)
@@ -289,15 +283,13 @@ class SupervisorMeter:
     def _record_notice(self, notice: Notice) -> None:
         if notice not in self._notices:
             self._notices.append(notice)
+            self._link.report_notice(notice)
         if not self.stop_notice:
             self.stop_notice_at = time.monotonic()
             self.stop_notice = find_stop_notice([notice], self._reservation.on_revoke)
 
-    def _write_report(self, *, is_final: bool = False) -> None:
-        usages = [_build_usage(index, share) for index, share in self._shares.items()]
-        # The agent notices a report that does not change.
-        with contextlib.suppress(OSError):
-            write_report(self._report_path, SupervisorReport(next(self._sequences), usages, self._notices, is_final))
+    def list_usages(self) -> list[WorkerUsage]:
+        return [_build_usage(index, share) for index, share in self._shares.items()]
 
 
 def _compute_run_time(share: _ShareState) -> float:

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from costage.protocol.worker_api import RunStart, TaskStart
+from costage.protocol.worker_api import NextFiles, RunStart, TaskStart
 from costage.worker.errors import ShareError
 
 MAX_MOUNT_RATE = 50e6
@@ -39,7 +39,7 @@ class Mount:
             )
         self._lock = threading.Lock()
 
-    def announce_task(self, start: TaskStart | RunStart) -> None:
+    def announce_task(self, start: TaskStart | RunStart | NextFiles) -> None:
         """Return once the mount attributes the worker's requests to the task or run."""
         assert self._process.stdin and self._process.stdout
         with self._lock, contextlib.suppress(BrokenPipeError):

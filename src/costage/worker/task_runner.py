@@ -13,12 +13,12 @@ from pathlib import Path
 from costage.client.snapshots import format_names
 from costage.model.jobs import Notice, NoticeKind
 from costage.model.paths import SNAPSHOT_KEY_VARIABLE, SNAPSHOT_VARIABLE
+from costage.protocol.job_description import JobDescription
 from costage.worker.directory.publishing_workspace import PublishingWorkspaces
 from costage.worker.directory.returning_workspace import ReturningWorkspaces
 from costage.worker.directory.workspace import Workspace, Workspaces
 from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
-from costage.worker.job_description import JobDescription
 from costage.worker.process.command import expand_commands
 from costage.worker.process.reaper import DESCENDANT_TIMEOUT, CommandReply, CommandRequest
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from costage.protocol.token_discovery import LIBRARY_COPY_SUFFIX, TASK_TOKEN_SUFFIX, format_task_suffix
 from costage.worker.inotify import IN_ACCESS, IN_ONESHOT, Inotify
-from costage.worker.job_directory import JobDirectory
+from costage.worker.pilot.directory import PilotDirectory
 
 _RENEWAL_INTERVAL = 60.0
 
@@ -15,7 +15,7 @@ _RENEWAL_INTERVAL = 60.0
 class TaskTokens:
     """Thread-safe."""
 
-    def __init__(self, directory: JobDirectory) -> None:
+    def __init__(self, directory: PilotDirectory) -> None:
         self._directory = directory
         self._task_suffixes: dict[int, str] = {}
         """By worker index."""
@@ -30,7 +30,7 @@ class TaskTokens:
             self._inotify = Inotify(IN_ACCESS | IN_ONESHOT)
 
     def _get_path(self, worker_index: int, suffix: str = "") -> Path:
-        return self._directory.run_path / f"worker{worker_index}{TASK_TOKEN_SUFFIX}{suffix}"
+        return self._directory.path / f"worker{worker_index}{TASK_TOKEN_SUFFIX}{suffix}"
 
     def write_token(self, worker_index: int, task_index: int, run_index: int = 0) -> Path:
         with self._lock:

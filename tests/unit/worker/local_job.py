@@ -12,8 +12,8 @@ import msgspec
 
 from costage.client.snapshots import SnapshotBuilder
 from costage.model.paths import SNAPSHOT_VARIABLE, STATE_PREFIX
+from costage.protocol.job_description import JobDescription
 from costage.worker.errors import ShareError
-from costage.worker.job_description import JobDescription
 from costage.worker.process.reaper import CommandReply
 from costage.worker.task_runner import TaskRunner
 

@@ -7,11 +7,11 @@ import msgspec
 
 from costage.access.mount.page_cache import PageCache
 from costage.access.mount.tree import Tree
-from costage.client.read.file import announce_files
+from costage.client.read.file import announce_files, announce_next_files
 from costage.client.session import Session
 from costage.client.worker_share import assign_run, assign_task
 from costage.model.paths import is_output_path
-from costage.protocol.worker_api import RunStart, TaskStart
+from costage.protocol.worker_api import NextFiles, RunStart, TaskStart
 
 
 def follow_task_starts(session: Session, tree: Tree, page_cache: PageCache) -> None:
@@ -21,10 +21,16 @@ def follow_task_starts(session: Session, tree: Tree, page_cache: PageCache) -> N
         # Not `sys.stdin`, whose lock would stop the interpreter's exit.
         with open(0, "rb", closefd=False) as lines, open(1, "wb", buffering=0, closefd=False) as replies:
             for line in lines:
-                start = msgspec.json.decode(line, type=TaskStart | RunStart)
+                start = msgspec.json.decode(line, type=TaskStart | RunStart | NextFiles)
                 if isinstance(start, RunStart):
                     assign_run(start.task_index, start.run_index)
                     replies.write(b"\n")
+                    continue
+                if isinstance(start, NextFiles):
+                    replies.write(b"\n")
+                    paths = list(itertools.filterfalse(is_output_path, start.paths))
+                    announce_next_files(session, start.last_path, paths)
+                    threading.Thread(target=tree.preload_inputs, args=[paths], daemon=True).start()
                     continue
                 assign_task(start.worker_index, start.task_index, start.paths)
                 tree.keep_directory(start.output_directory, is_permanent=True)

@@ -1,22 +1,58 @@
-"""The interface between the agent and whatever provides a site's compute slots."""
+"""The interface between the agent and whatever provides a site's compute slots. A backend only starts, counts and
+cancels pilots.
+"""
 
 import math
+import sys
+from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Protocol
 
 import msgspec
 
 from costage.agent.compute.accounts import Account
-from costage.model.errors import UnavailableError
-from costage.model.jobs import TASKS_LOST_CODE, BackendWait, JobState
-from costage.worker.job_directory import JobDirectory
+from costage.model.config import AbsolutePath, Section
+from costage.model.jobs import BackendWait, JobState
+from costage.protocol.pilot_api import REFUSED_EXIT_STATUS, UNREACHABLE_EXIT_STATUS
+
+PENDING_CODE, SUSPENDED_CODE = "slurm_pending", "suspended"
+
+
+class BackendOptions(Section, frozen=True, kw_only=True):
+    python: str = sys.executable
+    """An interpreter on the compute nodes that has costage installed, and that every submitter's account can run."""
+    job_directory: AbsolutePath | None = None
+    """The agent's journals of attempts, with their logs; defaults to `jobs` in its data directory."""
 
 
 class Allocation(msgspec.Struct, frozen=True):
-    process_count: int
+    """What each pilot needs."""
+
     cpu_count: int
-    """For each process, like `memory_size`."""
     memory_size: int | None
     time_limit: float = math.inf
+
+
+class PilotRequest(msgspec.Struct, frozen=True):
+    attempt_path: Path
+    """The attempt's directory on the agent's host. Its name identifies the attempt."""
+    account: Account
+    allocation: Allocation
+    ticket: str
+    """The value of `TICKET_VARIABLE`. It is a secret, so it must not appear in a command line."""
+    first_rank: int
+    count: int
+    is_joint: bool
+    """Either all pilots run, or none."""
+
+
+class PilotGroup(msgspec.Struct, frozen=True):
+    """The pilots of one submission."""
+
+    handle: str
+    first_rank: int
+    count: int
+    is_joint: bool
 
 
 class Interruption(msgspec.Struct, frozen=True):
@@ -27,47 +63,68 @@ class Interruption(msgspec.Struct, frozen=True):
     reason: str
 
 
-class BackendOutageError(UnavailableError):
-    """The batch system was unreachable, so the job can be launched later."""
+class Submission(msgspec.Struct, frozen=True):
+    """A backend may accept only the first `count` pilots of a request that is not joint."""
+
+    count: int = 0
+    handle: str = ""
+    deferral: BackendWait | None = None
+    """Why it has not accepted the others now."""
+    failure: Interruption | None = None
+    """Why a repetition within this attempt is futile."""
 
 
-def describe_launch_error(error: Exception) -> Interruption:
-    reason_code = TASKS_LOST_CODE if isinstance(error, BackendOutageError) else "launch_failed"
-    return Interruption(JobState.FAILED, reason_code, str(error))
+class PilotStatus(msgspec.Struct, frozen=True):
+    wait: BackendWait | None = None
+    """None once no process of the pilot is left."""
+    interruption: Interruption | None = None
+    error: str = ""
+    """What the backend knows of a failure of the pilot itself."""
+
+
+StatusHandler = Callable[[int, PilotStatus], None]
 
 
 class ComputeBackend(Protocol):
-    """Runs supervisors, which outlive the agent. All of its state is in `directory`.
-
-    No supervisor runs unless the handle file names it, so a start that an agent crash interrupted can be repeated.
-    """
+    """Pilots outlive the agent, and a `PilotGroup` is enough to find them again."""
 
     holds_idle_slots: bool
-    """Whether a supervisor's workers occupy their slots until it exits, also while they run nothing."""
-    progress_interval: float
-    """The time between two reads of a supervisor's progress file."""
+    """Whether a pilot's workers occupy their slots until it exits, also while they run nothing."""
     host_memory_size: int | None
-    """The memory of the largest host, or None while it is unknown. `count_usable_cpus` updates it."""
+    """The memory of the largest host, or None while it is unknown."""
+    usable_cpu_count: int | None
+    """The CPUs, busy or idle, of the nodes in service; None if only the configuration limits the slots."""
 
-    async def start_supervisors(self, directory: JobDirectory, account: Account, allocation: Allocation) -> None:
-        """Create the handle file durably, or raise `CostageError` or `OSError` and start nothing."""
+    async def run_forever(self) -> None: ...
 
-    async def wait_for_exit(self, directory: JobDirectory) -> Interruption | None:
-        """Return once no process of the job is left."""
+    def get_scratch_directory(self, attempt_path: Path) -> str | None:
+        """Return `Ticket.scratch_directory`."""
 
-    def get_wait(self, directory: JobDirectory) -> BackendWait | None:
-        """Return what `wait_for_exit` has last learned about a job in a batch system's queue."""
+    async def start_pilots(self, request: PilotRequest) -> Submission: ...
 
-    async def terminate_job(self, directory: JobDirectory) -> None:
-        """Send SIGTERM to the supervisors, which pass it on and send SIGKILL after the grace period."""
+    async def watch_pilots(
+        self, attempt_path: Path, group: PilotGroup, ranks: Iterable[int], handle_status: StatusHandler
+    ) -> None:
+        """Return once `handle_status` has received the end of each of `ranks`. Outlasts any outage."""
 
-    async def kill_job(self, directory: JobDirectory) -> None:
-        """Send SIGKILL to every process of the job."""
+    def cancel_pilots(self, group: PilotGroup, ranks: Iterable[int]) -> None:
+        """Have `watch_pilots` kill every process of these pilots."""
 
-    async def count_usable_cpus(self) -> int | None:
-        """Return the CPUs, busy or idle, of the nodes in service; None if only the configuration limits the slots."""
+    def request_update(self) -> None:
+        """A pilot has disconnected or is silent, so its status may have changed."""
 
 
-def build_supervisor_command(python: str, directory: JobDirectory) -> list[str]:
-    command = [python, "-I", "-X", "utf8", "-m", "costage.worker", str(directory.path)]
-    return command if directory.rank is None else [*command, str(directory.rank)]
+def build_pilot_command(python: str) -> list[str]:
+    return [python, "-I", "-X", "utf8", "-m", "costage.worker"]
+
+
+def describe_exit(python: str, exit_status: int) -> str:
+    """Explain the exit status of a pilot that could not tell the agent."""
+    causes = {
+        1: f"{python} on the compute node cannot run costage.worker",
+        UNREACHABLE_EXIT_STATUS: "it could not connect from the compute node to the agent",
+        REFUSED_EXIT_STATUS: "the agent refused it: check that the compute node has the agent's release of costage",
+        126: f"{python} is not executable on the compute node",
+        127: f"{python} does not exist on the compute node",
+    }
+    return causes.get(exit_status, "")

@@ -3,7 +3,8 @@
 import asyncio
 import time
 
-from costage.agent.compute.directories import add_gateway_names
+from msgspec.structs import replace
+
 from costage.agent.compute.logs import read_logs
 from costage.agent.compute.runner import JobRunner
 from costage.agent.compute.tracker import has_valid_rate
@@ -29,7 +30,6 @@ from costage.protocol.worker_api import (
 )
 from costage.store.follower import StateFollower
 
-LOG_POLL_INTERVAL = 0.1
 CONFIRMATION_TIMEOUT = 20.0
 """It covers a watch request that times out, and its repetition at another agent."""
 _CONFIRMATION_POLL_INTERVAL = 0.02
@@ -150,9 +150,9 @@ class SiteJobRequests:
 
     async def _report_gateway_use(self, identity: Identity, request: ReportGatewayUse) -> None:
         job = await self._get_worker_job(identity)
-        if not await self._forward_report(job, request) and self._runner.has_workers(job.job_id):
-            names = {request.gateway_name} & {gateway.name for gateway in self._runner.config.gateways}
-            await asyncio.to_thread(add_gateway_names, self._runner.get_directory(job, identity.attempt), names)
+        is_known = any(gateway.name == request.gateway_name for gateway in self._runner.config.gateways)
+        if not await self._forward_report(job, request) and is_known:
+            await self._runner.add_gateway(job.job_id, request.gateway_name)
 
     async def _issue_job_token(self, identity: Identity, request: IssueJobToken) -> str:
         job = await self._get_started_job(request.job_id)
@@ -175,11 +175,14 @@ class SiteJobRequests:
             has_ended = status.state.is_final and not self._runner.has_workers(job.job_id)
             if not (attempts := [each for each in range(status.attempt + 1) if request.attempt in (None, each)]):
                 raise UsageError(f"invalid attempt {request.attempt}: job {job.job_id} has 0 to {status.attempt}")
-            directories = {attempt: self._runner.get_directory(job, attempt) for attempt in attempts}
             is_completed = status.state is JobState.COMPLETED and request.attempt is None
             counted_attempts = find_counted_attempts(job, status) if is_completed else None
-            logs = await asyncio.to_thread(read_logs, directories, request, has_ended, counted_attempts)
-            if logs.chunks or has_ended or asyncio.get_running_loop().time() >= deadline:
+            sources = self._runner.list_log_sources(job, attempts)
+            logs = await asyncio.to_thread(read_logs, sources, request, has_ended, counted_attempts)
+            if logs.chunks or logs.is_finished or (not has_ended and asyncio.get_running_loop().time() >= deadline):
                 return logs
-            await asyncio.sleep(LOG_POLL_INTERVAL)
-        return Logs([], is_finished=True)
+            request = replace(request, cursor=logs.cursor)
+            has_changed = (found, sources) != (self._find_job(job.job_id), self._runner.list_log_sources(job, attempts))
+            if not (has_changed or has_ended or await self._runner.log_wakeups.wait_for_keys([job.job_id], deadline)):
+                return logs
+        return Logs([], is_finished=True, cursor=request.cursor)

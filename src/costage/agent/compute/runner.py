@@ -1,60 +1,56 @@
-"""The asyncio shell of the job tracker."""
+"""The asyncio shell of the job tracker. It launches attempts, and gives each an `AttemptRun`."""
 
 import asyncio
-import functools
+import contextlib
 import logging
+import math
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from costage.agent.compute import directories, scratch
 from costage.agent.compute.accounts import resolve_account
+from costage.agent.compute.attempt_run import SAVE_RETRY_DELAY, AttemptRun
 from costage.agent.compute.attempt_store import AttemptStore
-from costage.agent.compute.backend import ComputeBackend, Interruption, describe_launch_error
-from costage.agent.compute.launch import (
-    build_allocation,
-    build_launch,
-    build_shares,
-    get_job_directory,
-    list_first_paths,
-)
+from costage.agent.compute.backend import ComputeBackend, Interruption, PilotRequest, Submission
+from costage.agent.compute.client_files import ClientFileCache
+from costage.agent.compute.directories import AttemptDirectory, LaunchRecord
+from costage.agent.compute.launch import build_launch_record, build_opening, list_first_paths
 from costage.agent.compute.local import LocalBackend, LocalOptions
-from costage.agent.compute.pool import JobProgress
+from costage.agent.compute.logs import LogSource
+from costage.agent.compute.migration import OLD_LAUNCH_NAME, is_old_directory, migrate_directory
+from costage.agent.compute.progress import JobProgress
+from costage.agent.compute.records import PilotsRequested
 from costage.agent.compute.slurm import SlurmBackend, SlurmOptions
-from costage.agent.compute.supervisors import (
-    TASK_JOB_HANDLE,
-    ShareSupervisors,
-    Supervisors,
-    TaskSupervisors,
-    stop_orphaned_supervisors,
-)
 from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers, has_valid_rate
 from costage.agent.monitoring.job_rates import JobRates
 from costage.agent.reservations import Reservations
+from costage.agent.wakeups import Wakeups
 from costage.model.config import ClusterConfig, ProcessConfig, SiteConfig, convert_section
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.model.jobs import TASKS_LOST_CODE, Job, JobState
-from costage.model.shares import split_workers
-from costage.model.tasks import count_tasks, decode_task_set
+from costage.model.jobs import TASKS_LOST_CODE, Job, JobState, JobStatus, Notice, NoticeKind, TaskGrant, WorkerUsage
+from costage.model.state import Change
 from costage.protocol.monitoring_api import WorkerTotals
+from costage.protocol.pilot_api import HEARTBEAT_INTERVAL, ClientFiles, Share, Ticket
 from costage.protocol.service_api import JobReport
 from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
 from costage.protocol.user_api import Locations
 from costage.store.environments import fetch_environment
 from costage.store.etcd import CompactedError
 from costage.store.follower import StateFollower
-from costage.worker.job_directory import JobDirectory, Share
-from costage.worker.report import REPORT_INTERVAL
 
-KILL_DELAY = 2.0
-"""How long after the grace period the agent kills what the supervisor has not, and the interval of its retries."""
 MAINTENANCE_INTERVAL = 600.0
-SAVE_RETRY_DELAY = 1.0
-CPU_POLL_INTERVAL = 3.0
+"""Also between two renewals of a job's token."""
+OUTAGE_MARGIN = 600.0
+"""How long a pilot still waits for its agent after the broker has given up on the site, to deliver its logs."""
+_STEP_INTERVAL = 0.01
+"""A step builds the reports of all jobs, so the events of this long share one."""
+_ISOLATION_TIME = 2 * HEARTBEAT_INTERVAL
 
 _logger = logging.getLogger(__name__)
 
@@ -86,36 +82,59 @@ class JobRunner:
     ) -> None:
         """`handle_step` runs whenever `reports` may have changed."""
         self.config = config
-        self._config_path = config_path.absolute()
-        self.site = process.site
+        self.site, self.address = process.site, process.address
+        self.state = follower.state
         self._follower = follower
         self._issuer = issuer
         self._handle_step = handle_step
-        self._locate_paths = locate_paths
-        self._backend, root = create_backend(config.get_site(process.site))
+        self.locate_paths = locate_paths
+        self.client_files = ClientFileCache(config_path, config.security_directory)
+        self.backend, root = create_backend(config.get_site(process.site))
         self._root = Path(root or Path(process.data_directory, "jobs")).absolute()
         self._root.mkdir(parents=True, exist_ok=True)
         self._store = AttemptStore(Path(process.data_directory, "attempts-v1.sqlite"))
         self._save_lock = asyncio.Lock()
         self._tasks = asyncio.TaskGroup()
         self._active: dict[int, Attempt] = {}
-        self._supervisors: dict[int, Supervisors] = {}
+        self._runs: dict[int, AttemptRun] = {}
         self._orphaned_paths: set[Path] = set()
         self._stop_delays: dict[int, asyncio.Future[float]] = {}
         self._may_lack_records = self._store.is_new or follower.had_old_disk
-        """Whether the disk may be older than a launch, so that a missing record or handle proves nothing."""
+        """Whether the disk may be older than a launch, so that a missing record or journal proves nothing."""
+        is_same_disk = self._root.stat().st_dev == Path(process.data_directory).stat().st_dev
+        self._may_have_old_journals = self._may_lack_records and is_same_disk
+        self._is_synchronized = False
         attempts = self._store.load_attempts()
-        self._doubtful_attempts = {(each.job_id, each.attempt) for each in attempts if self._may_lack_records}
-        self.tracker = JobTracker(process.site, follower.state, attempts, self._has_handle)
+        self._loaded_attempts = {(each.job_id, each.attempt, each.retry_id) for each in attempts}
+        self.tracker = JobTracker(process.site, follower.state, attempts, self._is_launched)
         self.reservations = Reservations(config, follower.state, self.tracker)
         self.reports: tuple[JobReport, ...] = ()
         """Only what has been fsynced."""
         self.job_rates = JobRates()
-        self._usable_cpu_count: int | None = None
+        self.log_wakeups = Wakeups()
+        """By job id. Notified when a job has new logs, or may have ended."""
+        follower.state.observers.append(self._observe_change)
         self._shortage: scratch.ScratchShortage | None = None
         self._scratch_interruptions: dict[int, Interruption] = {}
         self._save_error = ""
+        self._broker_replied_at = -math.inf
         self.has_work = asyncio.Event()
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if isinstance(old, JobStatus) and not (isinstance(new, JobStatus) and new.state is old.state):
+            self.log_wakeups.notify_key(old.job_id)
+
+    def handle_broker_reply(self) -> None:
+        self._broker_replied_at = time.monotonic()
+
+    def is_isolated(self) -> bool:
+        """Return whether this host may be cut off from the compute nodes, since it reaches nothing else either."""
+        now = time.monotonic()
+        return (
+            not isinstance(self.backend, LocalBackend)
+            and now > self._broker_replied_at + _ISOLATION_TIME
+            and all(now > run.received_at + _ISOLATION_TIME for run in self._runs.values())
+        )
 
     def issue_job_token(
         self, job: Job, attempt: int, retry_id: str | None, scopes_expire_at: float | None = None
@@ -123,24 +142,24 @@ class JobRunner:
         """The token outlasts the time limit, because an HTTP client reads it only once."""
         identity = Identity(job.user, job.scopes, job.job_id, attempt=attempt, retry_id=retry_id)
         # With it, a process that reaches no agent can still tell that it is starved.
-        reservation = msgspec.structs.replace(self.reservations.build_reservation(job), version=0, notices=())
+        reservation = replace(self.reservations.build_reservation(job), version=0, notices=())
         return self._issuer.issue_token(identity, job.time_limit + DEFAULT_LIFETIME, scopes_expire_at, reservation)
 
-    def get_directory(self, job: Job | Attempt, attempt: int) -> JobDirectory:
-        return get_job_directory(self._root, job.job_id, job.submitted_at, attempt)
+    def get_directory(self, job: Job | Attempt, attempt: int) -> AttemptDirectory:
+        return directories.get_attempt_directory(self._root, job.job_id, job.submitted_at, attempt)
 
-    def _has_handle(self, attempt: Attempt) -> bool:
-        directory = self.get_directory(attempt, attempt.attempt)
-        return directory.handle_path.exists() and not directories.is_of_other_retry(directory, attempt.retry_id)
+    def _is_launched(self, attempt: Attempt) -> bool:
+        return self.get_directory(attempt, attempt.attempt).is_launched(attempt.retry_id)
 
     @property
     def usable_cpu_count(self) -> int | None:
         """0 while no job can be launched, so that jobs wait in the broker's queue."""
-        return 0 if self._save_error or (self._shortage and self._shortage.blocks_launches) else self._usable_cpu_count
+        is_blocked = self._save_error or (self._shortage and self._shortage.blocks_launches)
+        return 0 if is_blocked else self.backend.usable_cpu_count
 
     @property
     def host_memory_size(self) -> int | None:
-        return self._backend.host_memory_size
+        return self.backend.host_memory_size
 
     @property
     def compute_error(self) -> str:
@@ -149,20 +168,37 @@ class JobRunner:
     def has_workers(self, job_id: int) -> bool:
         return job_id in self._active
 
+    def find_run(self, attempt_name: str) -> AttemptRun | None:
+        """Raise UnavailableError while the attempt may still be loaded."""
+        job_id = int(prefix) if (prefix := attempt_name[:20].partition("-")[0]).isdecimal() else 0
+        if run := self._runs.get(job_id):
+            return run if run.directory.path.name == attempt_name else None
+        if job_id in self._active or not self._is_synchronized:
+            raise UnavailableError(f"the agent of {self.site} has not loaded its attempts yet")
+        return None
+
+    async def add_gateway(self, job_id: int, name: str) -> None:
+        if run := self._runs.get(job_id):
+            await run.add_gateway(name)
+        elif job_id in self._active:
+            raise UnavailableError(f"the agent of {self.site} has not loaded job {job_id} yet")
+
+    def list_log_sources(self, job: Job, attempts: Iterable[int]) -> dict[int, LogSource]:
+        sources = {attempt: LogSource(self.get_directory(job, attempt)) for attempt in attempts}
+        if (run := self._runs.get(job.job_id)) and (attempt := self._active[job.job_id].attempt) in sources:
+            sources[attempt] = LogSource(run.directory, run.journal_size)
+        return sources
+
     async def run_forever(self) -> None:
         async with self._tasks:
+            self._tasks.create_task(self.backend.run_forever())
             self._tasks.create_task(self._synchronize_tracker())
-            self._tasks.create_task(self._poll_usable_cpus())
             self._tasks.create_task(self._watch_scratch_space())
             while True:
                 await self.apply_effects()
+                await asyncio.sleep(_STEP_INTERVAL)
                 await self.has_work.wait()
                 self.has_work.clear()
-
-    async def _poll_usable_cpus(self) -> None:
-        while True:
-            self._usable_cpu_count = await self._backend.count_usable_cpus()
-            await asyncio.sleep(CPU_POLL_INTERVAL)
 
     async def _watch_scratch_space(self) -> None:
         while True:
@@ -172,16 +208,18 @@ class JobRunner:
             except OSError as error:
                 shortage = scratch.ScratchShortage(f"cannot read the job directory: {error}", None, False)
             self._shortage = shortage
-            if shortage and shortage.job_id and shortage.job_id in self._supervisors:
+            if shortage and shortage.job_id and shortage.job_id in self._runs:
                 interruption = Interruption(JobState.FAILED, "scratch_full", shortage.reason)
                 self._scratch_interruptions.setdefault(shortage.job_id, interruption)
-                await self._supervisors[shortage.job_id].kill_workers()
+                self._runs[shortage.job_id].kill_pilots()
+            await asyncio.to_thread(self.client_files.refresh_files)
             await asyncio.sleep(scratch.CHECK_INTERVAL)
 
     async def _synchronize_tracker(self) -> None:
         await self._follower.has_caught_up.wait()
         self.tracker.handle_synchronized(may_lack_records=self._may_lack_records)
         await self.apply_effects()
+        self._is_synchronized = True
         async with self._save_lock:
             await asyncio.to_thread(self._store.mark_initialized)
         while True:
@@ -192,6 +230,8 @@ class JobRunner:
         """Return once every change that the tracker has made so far is on disk."""
         async with self._save_lock:
             effects = self.tracker.take_effects()
+            for run in self._runs.values():
+                run.update_grant()
             if effects.records:
                 await self._save_records(effects.records)
             for command in effects.commands:
@@ -216,166 +256,216 @@ class JobRunner:
             attempt = command.attempt
             self._active[attempt.job_id] = attempt
             self._stop_delays[attempt.job_id] = asyncio.get_running_loop().create_future()
-            self._tasks.create_task(self._run_workers(attempt, self.get_directory(attempt, attempt.attempt)))
+            self._tasks.create_task(self._run_workers(attempt))
         elif command.job_id in self._active:
             _logger.info("stopping the workers in %g s", command.delay, extra={"job_id": command.job_id})
             self._stop_delays[command.job_id].set_result(command.delay)
 
-    def _attach_supervisors(self, attempt: Attempt, directory: JobDirectory, is_new: bool) -> Supervisors:
-        job_id, state = attempt.job_id, self._follower.state
-
-        async def start_supervisor(directory: JobDirectory) -> None:
-            job = state.jobs[job_id]
-            account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
-            await self._backend.start_supervisors(directory, account, build_allocation(job, [Share(0, 1, [])]))
-
-        def get_rate() -> float:
-            return self.reservations.build_reservation(state.jobs[job_id]).rate if job_id in state.jobs else 0.0
-
-        if attempt.max_width:
-            get_grant = functools.partial(self.tracker.get_grant, job_id)
-            # This machine's disk may be old, and lack the records of started tasks. Only a new attempt is then safe.
-            may_start = is_new or not isinstance(self._backend, LocalBackend)
-            return TaskSupervisors(self._backend, directory, attempt, get_grant, get_rate, start_supervisor, may_start)
-        job = state.jobs.get(job_id)
-        thread_counts = dict(enumerate(split_workers(job.worker_count, count_tasks(job) or 1))) if job else {}
-        return ShareSupervisors(
-            self._backend, directory, {index: thread_counts.get(index, 1) for index in attempt.share_indexes}
-        )
-
-    def _handle_progress(self, job_id: int, progress: JobProgress) -> None:
-        if self.tracker.handle_progress(job_id, progress):
-            self.has_work.set()
-
-    async def _run_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
-        job_id, interruption = attempt.job_id, None
-        if directories.is_of_other_retry(directory, attempt.retry_id):
-            if directory.launch_path.exists():
-                await stop_orphaned_supervisors(self._backend, directory, KILL_DELAY)
-            directories.remove_secrets(directory)
-            directory.path.rename(f"{directory.path}-{time.time_ns()}")
-        is_new = not directory.handle_path.exists()
-        if is_new and (job_id, attempt.attempt) in self._doubtful_attempts:
-            reason_code = TASKS_LOST_CODE if attempt.max_width else "workers_lost"
-            reason = f"the disk of the agent of {self.site} may be older than the launch of the job's workers"
-            interruption = Interruption(JobState.FAILED, reason_code, reason)
-        elif is_new:
-            try:
-                await self._launch_workers(attempt, directory)
-            except (CostageError, OSError) as error:
-                interruption = describe_launch_error(error)
-        if directory.handle_path.exists():
-            supervisors = self._supervisors[job_id] = self._attach_supervisors(attempt, directory, is_new)
-            stop_task = self._tasks.create_task(self._stop_on_request(supervisors, self._stop_delays[job_id]))
-            report_task = self._tasks.create_task(self._poll_reports(job_id, supervisors))
-            interruption = await supervisors.wait_for_exit(functools.partial(self._handle_progress, job_id))
+    async def _run_workers(self, attempt: Attempt) -> None:
+        job_id, directory = attempt.job_id, self.get_directory(attempt, attempt.attempt)
+        run, interruption, has_seen_exit = None, None, True
+        try:
+            run = await self._open_run(attempt, directory)
+        except _LostAttemptError as error:
+            interruption = Interruption(
+                JobState.FAILED, TASKS_LOST_CODE if attempt.max_width else "workers_lost", str(error)
+            )
+            has_seen_exit = False
+        except (CostageError, OSError) as error:
+            interruption = Interruption(JobState.FAILED, "launch_failed", str(error))
+        if run:
+            self._runs[job_id] = run
+            stop_task = self._tasks.create_task(self._stop_on_request(run, self._stop_delays[job_id]))
+            await run.run_pilots()
             stop_task.cancel()
-            interruption = self._scratch_interruptions.get(job_id, interruption)
-            report_task.cancel()
-            await self._receive_reports(job_id, self._supervisors.pop(job_id))
-        await asyncio.to_thread(directories.remove_secrets, directory)
-        results, supervisor_error = await asyncio.to_thread(directories.read_outcome, directory)
-        fields = {"job_id": job_id, "reason": interruption.reason if interruption else supervisor_error}
+            has_seen_exit = not run.dispatcher.is_sealed
+            interruption = self._scratch_interruptions.get(job_id, run.dispatcher.get_interruption())
+        await asyncio.to_thread(directory.remove_launch)
+        results, pilot_error = (list(run.dispatcher.tasks.results.values()), run.dispatcher.error) if run else ([], "")
+        fields = {"job_id": job_id, "reason": interruption.reason if interruption else pilot_error}
         _logger.info("attempt %d has ended with %d results", attempt.attempt, len(results), extra=fields)
         del self._active[job_id], self._stop_delays[job_id]
+        self._runs.pop(job_id, None)
         self._scratch_interruptions.pop(job_id, None)
-        self.tracker.handle_exit(job_id, results, interruption, supervisor_error)
+        self.tracker.handle_exit(job_id, results, interruption, pilot_error, has_seen_exit=has_seen_exit)
+        self.log_wakeups.notify_key(job_id)
         self.has_work.set()
 
-    async def _poll_reports(self, job_id: int, supervisors: Supervisors) -> None:
-        while True:
-            await asyncio.sleep(REPORT_INTERVAL)
-            await self._receive_reports(job_id, supervisors)
+    async def _open_run(self, attempt: Attempt, directory: AttemptDirectory) -> AttemptRun | None:
+        """Return None if the attempt has ended before its launch."""
+        is_launched = await asyncio.to_thread(self._is_launched, attempt)
+        if not is_launched:
+            if await asyncio.to_thread(self._may_have_run, attempt, directory):
+                raise _LostAttemptError(f"the agent of {self.site} has no journal of the job's workers")
+            if directory.path.exists():
+                await self._stop_orphans(directory)
+                directory.path.rename(f"{directory.path}-{time.time_ns()}")
+            if not await self._launch_attempt(attempt, directory):
+                return None
+        try:
+            run = await asyncio.to_thread(AttemptRun, directory, self.backend, _JobOwner(self, attempt))
+        except OSError as error:
+            raise _LostAttemptError(f"the agent of {self.site} cannot load the job's journal: {error}") from None
+        if is_launched and self._may_have_old_journals:
+            run.dispatcher.seal_attempt(f"the disk of the agent of {self.site} may be older than the job's progress")
+        return run
 
-    async def _receive_reports(self, job_id: int, supervisors: Supervisors) -> None:
-        for notice in await supervisors.read_notices():
-            if (job := self._follower.state.jobs.get(job_id)) and has_valid_rate(notice, job):
-                self.tracker.handle_notice(job_id, notice)
-                self.reservations.wakeups.notify_key(job_id)
-                self.has_work.set()
-        if usages := supervisors.watchdog.list_usages():
-            read_size = sum(usage.read_size for usage in usages)
-            times = sum(usage.wait_time for usage in usages), sum(usage.run_time for usage in usages)
-            self.job_rates.record_progress(time.time(), job_id, 0, WorkerTotals(read_size, *times))
-            self.tracker.read_sizes[job_id] = read_size
-            self.has_work.set()
+    def _may_have_run(self, attempt: Attempt, directory: AttemptDirectory) -> bool:
+        """Call it for an attempt without a journal of its own."""
+        is_loaded = (attempt.job_id, attempt.attempt, attempt.retry_id) in self._loaded_attempts
+        if is_old_directory(directory):
+            migrate_directory(directory)
+            return is_loaded
+        is_damaged = directory.journal_path.exists() and not directory.is_launched(None)
+        return is_damaged or (is_loaded and self._may_lack_records)
 
     async def _fetch_job(self, attempt: Attempt) -> Job | None:
         """Return the job with its environment, or None if the attempt has ended."""
         while self.tracker.is_desired(attempt):
-            job = self._follower.state.jobs[attempt.job_id]
+            job = self.state.jobs[attempt.job_id]
             try:
                 return await fetch_environment(self._follower.etcd, self.config.security_directory, job)
             except (UnavailableError, CompactedError) as error:
                 _logger.warning("cannot fetch the job's environment: %s", error, extra={"job_id": job.job_id})
         return None
 
-    async def _launch_workers(self, attempt: Attempt, directory: JobDirectory) -> None:
+    async def _launch_attempt(self, attempt: Attempt, directory: AttemptDirectory) -> bool:
         follower = self._follower
         await follower.has_caught_up.wait()
         await follower.wait_until(lambda: not follower.namespace.get_stale_kinds())
         if not (job := await self._fetch_job(attempt)) or not self.tracker.is_desired(attempt):
-            return
-        shares = build_shares(job, attempt, follower.namespace)
+            return False
         variables = {
-            "COSTAGE_CONFIG": str(self._config_path),
             "COSTAGE_SITE": self.site,
             "COSTAGE_RESERVATION": msgspec.json.encode(self.reservations.build_reservation(job)).decode(),
         }
-        launch = build_launch(
-            job, shares, directory, variables, self.config.grace_period, self._backend.holds_idle_slots, attempt
+        record = build_launch_record(job, attempt, follower.namespace, variables, self.config)
+        opening = build_opening(attempt, record, self.backend.holds_idle_slots)
+        earlier_directory = self.get_directory(job, attempt.attempt - 1)
+        await asyncio.to_thread(
+            lambda: directory.commit_launch(record, opening, earlier_directory.read_gateway_names())
         )
-        if attempt.max_width and (grant := self.tracker.get_grant(job.job_id)):
-            ready_indexes = decode_task_set(grant.ready_tasks)
-            shares = [share for share in shares if share.index in ready_indexes][: job.worker_count]
-        locations = self._locate_paths(Identity(job.user, job.scopes, job.job_id), list_first_paths(shares), self.site)
-        account = await asyncio.to_thread(resolve_account, self.config.get_user(job.user))
-        token = self.issue_job_token(job, attempt.attempt, attempt.retry_id)
-        await asyncio.to_thread(directories.create_job_directory, directory, launch, locations, token, account)
-        await asyncio.to_thread(directories.write_retry_id, directory, attempt.retry_id or "")
-        await asyncio.to_thread(directories.write_config_snapshot, directory, self._config_path)
-        if self.config.gateways:
-            names = await asyncio.to_thread(self.get_directory(job, attempt.attempt - 1).read_gateway_names)
-            await asyncio.to_thread(directories.add_gateway_names, directory, names)
-        if attempt.max_width:
-            await asyncio.to_thread(directories.commit_handle, directory, TASK_JOB_HANDLE)
-        else:
-            await self._backend.start_supervisors(directory, account, build_allocation(job, shares))
         _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
+        return True
 
-    async def _stop_on_request(self, supervisors: Supervisors, stop_delay: asyncio.Future[float]) -> None:
+    async def _stop_on_request(self, run: AttemptRun, stop_delay: asyncio.Future[float]) -> None:
         await asyncio.sleep(await asyncio.shield(stop_delay))
-        await supervisors.terminate_workers()
-        await asyncio.sleep(self.config.grace_period)
-        while True:
-            await asyncio.sleep(KILL_DELAY)
-            await supervisors.kill_workers()
+        run.stop_pilots()
 
     async def _maintain_directories(self) -> None:
-        """Renew the tokens of running jobs, and remove old directories."""
+        """Stop the pilots of attempts that the agent has no record of, and remove old directories."""
+
+        def list_unended_paths() -> set[Path]:
+            for path in paths:
+                if (path / OLD_LAUNCH_NAME).exists():
+                    migrate_directory(AttemptDirectory(path))
+            return {path for path in paths if AttemptDirectory(path).launch_path.exists()}
+
         try:
-            for job_id, attempt in list(self._active.items()):
-                directory = self.get_directory(attempt, attempt.attempt)
-                if directory.handle_path.exists() and (job := self._follower.state.jobs.get(job_id)):
-                    token = self.issue_job_token(job, attempt.attempt, attempt.retry_id)
-                    await asyncio.to_thread(directories.write_token, directory, token)
             paths = await asyncio.to_thread(lambda: set(self._root.glob("*-*-*")))
             paths -= {self.get_directory(attempt, attempt.attempt).path for attempt in self._active.values()}
-            # The launch file is removed when the agent sees the end of an attempt.
-            unended_paths = await asyncio.to_thread(
-                lambda: {path for path in paths if JobDirectory(path).launch_path.exists()}
-            )
+            unended_paths = await asyncio.to_thread(list_unended_paths)
             for path in unended_paths - self._orphaned_paths:
-                self._orphaned_paths.add(path)
-                self._tasks.create_task(self._stop_orphans(JobDirectory(path)))
+                self._tasks.create_task(self._stop_orphans(AttemptDirectory(path)))
             await asyncio.to_thread(directories.remove_expired_directories, paths - unended_paths)
         except OSError as error:
             _logger.error("cannot maintain the job directories: %s", error)
 
-    async def _stop_orphans(self, directory: JobDirectory) -> None:
-        try:
-            await stop_orphaned_supervisors(self._backend, directory, KILL_DELAY)
-            await asyncio.to_thread(directories.remove_secrets, directory)
-        except* (OSError, ValueError) as errors:
-            _logger.error("cannot stop the supervisors in %s: %s", directory.path, errors.exceptions[0])
+    async def _stop_orphans(self, directory: AttemptDirectory) -> None:
+        """Return once the directory's attempt has no pilot left."""
+        while directory.path in self._orphaned_paths:
+            await asyncio.sleep(HEARTBEAT_INTERVAL)
+        self._orphaned_paths.add(directory.path)
+        with contextlib.suppress(OSError):  # The pilots of an unreadable journal stop when the agent refuses them.
+            run = await asyncio.to_thread(AttemptRun, directory, self.backend, _JobOwner(self, None))
+            run.kill_pilots()
+            await run.run_pilots()
+        await asyncio.to_thread(directory.remove_launch)
         self._orphaned_paths.remove(directory.path)
+
+
+class _LostAttemptError(Exception):
+    """The attempt may have started tasks, and no journal says which."""
+
+
+class _JobOwner:
+    """The `RunOwner` of a tracked attempt, or with None that of an orphaned one."""
+
+    def __init__(self, runner: JobRunner, attempt: Attempt | None) -> None:
+        self._runner = runner
+        self._attempt = attempt
+        self._job_id = attempt.job_id if attempt else 0
+        self.grace_period = runner.config.grace_period
+        self.is_isolated = runner.is_isolated
+        self._token, self._token_issued_at = "", -math.inf
+        self._usages: tuple[WorkerUsage, ...] = ()
+
+    def get_grant(self) -> TaskGrant | None:
+        return self._runner.tracker.get_grant(self._job_id) if self._attempt else None
+
+    def get_token(self) -> str:
+        job, is_due = (
+            self._runner.state.jobs.get(self._job_id),
+            time.monotonic() > self._token_issued_at + MAINTENANCE_INTERVAL,
+        )
+        if self._attempt and job and is_due:
+            self._token = self._runner.issue_job_token(job, self._attempt.attempt, self._attempt.retry_id)
+            self._token_issued_at = time.monotonic()
+        return self._token
+
+    def get_client_files(self) -> ClientFiles:
+        return self._runner.client_files.files
+
+    def locate_tasks(self, tasks: tuple[Share, ...]) -> bytes | None:
+        # A worker that finds no location asks for it, and gets the error.
+        with contextlib.suppress(CostageError, OSError):
+            if job := self._runner.state.jobs.get(self._job_id):
+                identity, paths = Identity(job.user, job.scopes, job.job_id), list_first_paths(tasks)
+                return msgspec.msgpack.encode(self._runner.locate_paths(identity, paths, self._runner.site))
+        return None
+
+    async def start_pilots(self, launch: LaunchRecord, request: PilotsRequested, is_joint: bool) -> Submission:
+        runner = self._runner
+        assert self._attempt
+        try:
+            account = await asyncio.to_thread(resolve_account, runner.config.get_user(launch.user))
+        except CostageError as error:
+            return Submission(failure=Interruption(JobState.FAILED, "launch_failed", str(error)))
+        path = runner.get_directory(self._attempt, self._attempt.attempt).path
+        ticket = Ticket(
+            runner.address,
+            runner.client_files.files.authority,
+            path.name,
+            launch.secret,
+            runner.backend.get_scratch_directory(path),
+            not isinstance(runner.backend, LocalBackend),
+            runner.config.server_lost_timeout + is_joint * launch.allocation.time_limit + OUTAGE_MARGIN,
+        )
+        arguments = msgspec.json.encode(ticket).decode(), request.first_rank, len(request.worker_indexes), is_joint
+        return await runner.backend.start_pilots(PilotRequest(path, account, launch.allocation, *arguments))
+
+    def handle_progress(self, progress: JobProgress) -> None:
+        runner = self._runner
+        if not self._attempt:
+            return
+        if (usages := progress.usages) and usages is not self._usages:
+            self._usages, read_size = usages, sum(usage.read_size for usage in usages)
+            times = sum(usage.wait_time for usage in usages), sum(usage.run_time for usage in usages)
+            runner.job_rates.record_progress(time.time(), self._job_id, 0, WorkerTotals(read_size, *times))
+            runner.tracker.read_sizes[self._job_id] = read_size
+        if runner.tracker.handle_progress(self._job_id, progress):
+            runner.has_work.set()
+
+    def handle_notice(self, notice: Notice) -> None:
+        runner = self._runner
+        if not (job := runner.state.jobs.get(self._job_id)):
+            return
+        if notice.kind is NoticeKind.WARNING and not notice.rate:
+            notice = replace(notice, rate=runner.reservations.build_reservation(job).rate)
+        if has_valid_rate(notice, job):
+            runner.tracker.handle_notice(job.job_id, notice)
+            runner.reservations.wakeups.notify_key(job.job_id)
+            runner.has_work.set()
+
+    def handle_logs(self) -> None:
+        self._runner.log_wakeups.notify_key(self._job_id)

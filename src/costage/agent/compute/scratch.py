@@ -5,9 +5,9 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
+from costage.agent.compute.directories import AttemptDirectory
 from costage.model.units import format_size
 from costage.worker.directory_trees import measure_directory_size, remove_tree
-from costage.worker.job_directory import JobDirectory
 
 CHECK_INTERVAL = 1.0
 _RESERVE_SIZE = 2 * 10**9
@@ -23,7 +23,7 @@ class ScratchShortage(NamedTuple):
     blocks_launches: bool
 
 
-def reclaim_scratch_space(root: Path, running: Mapping[int, JobDirectory]) -> ScratchShortage | None:
+def reclaim_scratch_space(root: Path, running: Mapping[int, AttemptDirectory]) -> ScratchShortage | None:
     """Remove failed jobs' working directories while space is short, and return any shortage that remains."""
     total_size, _, free_size = shutil.disk_usage(root)
     reserve_size = min(_RESERVE_SIZE, total_size * _RESERVE_FRACTION)
@@ -31,8 +31,8 @@ def reclaim_scratch_space(root: Path, running: Mapping[int, JobDirectory]) -> Sc
         return None
     # A smaller directory is not the cause.
     min_size = reserve_size / 2
-    for path in root.glob("*/run/*.work"):
-        is_running = any(path.parent == directory.run_path for directory in list(running.values()))
+    for path in root.glob("*/run/*/"):
+        is_running = any(path.parent == directory.scratch_path for directory in list(running.values()))
         if not is_running and free_size < reserve_size and measure_directory_size(path.parent) > min_size:
             remove_tree(path)
             free_size = shutil.disk_usage(root).free

@@ -1,4 +1,4 @@
-"""The backend that runs a job's shares as one Slurm allocation, and each worker of a job with tasks as its own."""
+"""The backend that submits the pilots of a job with tasks as a Slurm array, and those of shares as one allocation."""
 
 import asyncio
 import contextlib
@@ -8,32 +8,56 @@ import os
 import re
 import shlex
 import subprocess
-import sys
 import time
+from collections import Counter
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
-from costage.agent.compute.accounts import Account
-from costage.agent.compute.backend import Allocation, BackendOutageError, Interruption, build_supervisor_command
-from costage.agent.compute.directories import commit_handle, read_worker_file
-from costage.model.config import AbsolutePath, Duration, Section
+from costage.agent.compute.backend import (
+    PENDING_CODE,
+    SUSPENDED_CODE,
+    BackendOptions,
+    Interruption,
+    PilotGroup,
+    PilotRequest,
+    PilotStatus,
+    StatusHandler,
+    Submission,
+    build_pilot_command,
+    describe_exit,
+)
+from costage.agent.wakeups import wait_for_event
+from costage.model.config import AbsolutePath, Duration
 from costage.model.errors import UnavailableError
-from costage.model.jobs import BackendWait, JobState
-from costage.worker.job_directory import JobDirectory
-from costage.worker.report import REPORT_INTERVAL, SupervisorReport, decode_report
+from costage.model.jobs import TASKS_LOST_CODE, BackendWait, JobState
+from costage.protocol.pilot_api import RANK_VARIABLE, TICKET_VARIABLE
 
-POLL_INTERVAL = 1.1 * REPORT_INTERVAL
-MAX_POLL_INTERVAL = 30.0
+MIN_POLL_INTERVAL, POLL_INTERVAL, MAX_POLL_INTERVAL = 0.3, 1.0, 30.0
+"""After a pilot's disconnection; after a change of any job; and at rest."""
+CPU_POLL_INTERVAL = 3.0
 CONTROLLER_TIMEOUT = 120.0
 """How long a launch waits for an unreachable slurmctld, unless `start_timeout` is set. The job then queues again."""
+COMMAND_TIMEOUT = 120.0
 _TIME_MARGIN, _MIN_EXTRA_TIME = 1.1, 600.0
 """Slurm's limit leaves time for saves, and for an overrun that no other job minds."""
-_SQUEUE_FORMAT = "Name: ,JobID: ,State: ,PreemptTime: ,Reason:"
-COMMAND_TIMEOUT = 120.0
-_PARALLEL_COMMAND_COUNT = 4
-"""Commands that wait for an unreachable slurmctld must leave threads for the rest of the agent."""
+_SQUEUE_FORMAT = "Name: ,ArrayJobID: ,ArrayTaskID: ,State: ,PreemptTime: ,exit_code: ,Reason:"
+_PARALLEL_SUBMISSION_COUNT = 4
+_MAX_QUERY_FRACTION = 0.25
+"""Of the time, so that the agent asks a large or busy slurmctld less often."""
 
 _CONTROLLER_OUTAGE = re.compile("Unable to contact slurm controller|Socket timed out|Zero Bytes|standby mode")
+_ARRAY_LIMIT = re.compile("Invalid job array|MaxSubmit|GrpSubmit|temporarily unable|queue full")
+"""Refusals that a smaller array may avoid."""
+_IMPOSSIBLE_RESOURCES = re.compile("can not be satisfied|configuration is not available|More processors requested")
+_INVALID_REQUEST = re.compile(
+    r"[Ii]nvalid (?!job array|authentication|job cred|Protocol)"
+    r"|[Uu]nrecognized option|permission denied|not permitted|Per(Job|Node)|has no partition"
+)
+"""With `_IMPOSSIBLE_RESOURCES`, the only errors that fail a job. Any other delays it."""
+_RESOURCE_ADVICE = "check --cpus and --memory"
 _INTERRUPTIONS = {
     "CANCELLED": (JobState.CANCELLED, "cancelled"),
     "PREEMPTED": (JobState.REVOKED, "preempted"),
@@ -43,27 +67,50 @@ _INTERRUPTIONS = {
     "BOOT_FAIL": (JobState.FAILED, "node_failure"),
     "OUT_OF_MEMORY": (JobState.FAILED, "out_of_memory"),
 }
+_FINAL_STATES = ("COMPLETED", "FAILED", *_INTERRUPTIONS)
 _WAITING_STATES = ("PENDING", "CONFIGURING", "RESV_DEL_HOLD", "REQUEUE_HOLD", "REQUEUED", "SPECIAL_EXIT")
 """squeue prints a state flag instead of PENDING, for example after the job's reservation has expired."""
+_RUNNING_STATUS = PilotStatus(BackendWait())
+
 _logger = logging.getLogger(__name__)
 
 
-class SlurmOptions(Section, frozen=True):
-    job_directory: AbsolutePath
-    """A directory that the agent and every compute node share."""
+class SlurmOptions(BackendOptions, frozen=True, kw_only=True):
     partition: str
     reservation: str | None = None
     sbatch_options: tuple[str, ...] = ()
-    python: str = sys.executable
-    """An interpreter on the compute nodes that has costage installed."""
     slurm_conf: str | None = None
+    scratch_directory: AbsolutePath | None = None
+    """On each compute node, the parent of the tasks' private directories; defaults to its temporary directory."""
     start_timeout: Duration | None = None
     """A job that Slurm leaves pending for this long is revoked. By default it waits."""
 
 
+class _Row(NamedTuple):
+    """A job, or an element of an array."""
+
+    slurm_id: str
+    state: str
+    is_preempted: bool
+    exit_status: int
+    reason: str
+
+
+@dataclass
+class _Watch:
+    name: str
+    group: PilotGroup
+    ranks: set[int]
+    handle_status: StatusHandler
+    started_at: float = field(default_factory=time.monotonic)
+    rows: dict[int, _Row] = field(default_factory=dict)
+    interruptions: dict[int, Interruption] = field(default_factory=dict)
+    """By rank, why this backend has cancelled a pilot by itself."""
+    has_ended: asyncio.Event = field(default_factory=asyncio.Event)
+
+
 class SlurmBackend:
     holds_idle_slots = True
-    progress_interval = 0.5
 
     def __init__(self, options: SlurmOptions) -> None:
         self._options = options
@@ -71,201 +118,262 @@ class SlurmBackend:
         if options.slurm_conf:
             self._environment["SLURM_CONF"] = options.slurm_conf
         self._controller_timeout = options.start_timeout or CONTROLLER_TIMEOUT
-        self._waits: dict[Path, BackendWait] = {}
-        """By handle path."""
-        self._stopped_paths: set[Path] = set()
-        self._command_slots = asyncio.Semaphore(_PARALLEL_COMMAND_COUNT)
-        self._usable_cpu_count: int | None = None
+        # Submissions that wait for slurmctld delay neither a cancellation nor the rest of the agent.
+        self._submission_threads = ThreadPoolExecutor(_PARALLEL_SUBMISSION_COUNT, "sbatch")
+        self._query_threads = ThreadPoolExecutor(2, "squeue")
+        self._watches: list[_Watch] = []
+        self._cancelled_ranks: dict[PilotGroup, set[int]] = {}
+        self._submitting_names: Counter[str] = Counter()
+        self._doubtful_names: set[str] = set()
+        """An `sbatch` with such a name has got no reply, and may have created a job."""
+        self._known_ids: set[str] = set()
+        self._needs_poll = asyncio.Event()
+        self._changed_at = self._requested_at = -math.inf
+        self._answered_at = time.monotonic()
+        self._max_time: float | None = None
+        self.usable_cpu_count: int | None = None
         self.host_memory_size: int | None = None
-        self._counted_at = time.monotonic()
 
-    async def _run_command(self, *arguments: str, **spawn_options: Any) -> str:
-        async with self._command_slots:
-            return await self._run_process(arguments, spawn_options)
+    def get_scratch_directory(self, attempt_path: Path) -> str | None:
+        return self._options.scratch_directory
 
-    async def _run_process(self, arguments: tuple[str, ...], spawn_options: dict[str, Any]) -> str:
+    async def run_forever(self) -> None:
+        await asyncio.gather(self._poll_jobs(), self._poll_partition())
+
+    async def _run_command(self, *arguments: str, script: str = "", **spawn_options: Any) -> str:
+        threads = self._submission_threads if script else self._query_threads
+        output = await asyncio.wrap_future(threads.submit(self._run_process, arguments, script, spawn_options))
+        self._answered_at = time.monotonic()
+        return output
+
+    def _run_process(self, arguments: tuple[str, ...], script: str, spawn_options: dict[str, Any]) -> str:
+        pipes: dict[str, Any] = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        deadline, script_input = time.monotonic() + COMMAND_TIMEOUT, script.encode()
         try:
-            process = await asyncio.to_thread(
-                lambda: subprocess.run(
-                    arguments,
-                    cwd="/",
-                    env=self._environment,
-                    stdin=subprocess.DEVNULL,
-                    capture_output=True,
-                    errors="replace",
-                    timeout=COMMAND_TIMEOUT,
-                    **spawn_options,
-                )
-            )
-        except (OSError, subprocess.TimeoutExpired) as error:
+            process = subprocess.Popen(arguments, cwd="/", env=self._environment, **pipes, **spawn_options)
+        except OSError as error:
             raise UnavailableError(f"{arguments[0]} failed: {error}") from None
+        with process:
+            while process.returncode is None:
+                try:
+                    output, errors = process.communicate(script_input, timeout=MIN_POLL_INTERVAL)
+                except subprocess.TimeoutExpired as timeout:
+                    script_input = b""
+                    # With a full job table, sbatch would retry by itself for minutes.
+                    if b"retrying" in (timeout.stderr or b"") or time.monotonic() > deadline:
+                        process.kill()
         if process.returncode:
-            raise UnavailableError(f"{arguments[0]} failed: {'; '.join(process.stderr.splitlines())}")
-        return str(process.stdout)
+            message = "; ".join(errors.decode(errors="replace").splitlines()) or f"exit status {process.returncode}"
+            raise UnavailableError(f"{arguments[0]} failed: {message}")
+        return str(output.decode(errors="replace"))
 
-    async def start_supervisors(self, directory: JobDirectory, account: Account, allocation: Allocation) -> None:
-        """Submit a held job, in place of any from an interrupted attempt. `wait_for_exit` releases it."""
-        deadline = time.monotonic() + self._controller_timeout
-        while True:
-            try:
-                await self._run_command("scancel", f"--name={_get_job_name(directory)}", f"--user={account.user_id}")
-                max_time = await self._fetch_partition_field("%l")
-                sbatch_command = self._build_sbatch_command(directory, allocation, max_time)
-                output = await self._run_command(*sbatch_command, **account.get_spawn_options())
-                break
-            except UnavailableError as error:
-                if not _CONTROLLER_OUTAGE.search(str(error)):
-                    raise
-                if time.monotonic() > deadline:
-                    raise BackendOutageError(str(error)) from None
-                _logger.warning("%s", error)
-                await asyncio.sleep(POLL_INTERVAL)
-        await asyncio.to_thread(commit_handle, directory, output.strip().partition(";")[0])
+    async def start_pilots(self, request: PilotRequest) -> Submission:
+        name, count, deferral = _get_job_name(request.attempt_path), request.count, None
+        self._submitting_names[name] += 1
+        try:
+            while True:
+                try:
+                    return Submission(count, await self._submit_job(request, count), deferral)
+                except UnavailableError as error:
+                    _logger.warning("%s", error)
+                    if _CONTROLLER_OUTAGE.search(str(error)):
+                        self._doubtful_names.add(name)
+                    refusal = self._classify_refusal(str(error))
+                    if request.is_joint or count == 1 or not _ARRAY_LIMIT.search(str(error)):
+                        return refusal
+                    count, deferral = count // 2, refusal.deferral
+        finally:
+            self._submitting_names -= Counter([name])
 
-    async def _fetch_partition_field(self, field: str) -> str:
-        partition = self._options.partition
-        output = await self._run_command("sinfo", "--noheader", f"--partition={partition}", f"--format={field}")
-        if not output.strip():
-            raise UnavailableError(f"Slurm has no partition {partition!r}")
-        return output.split()[0]
+    def _classify_refusal(self, message: str) -> Submission:
+        if _IMPOSSIBLE_RESOURCES.search(message):
+            return Submission(failure=Interruption(JobState.FAILED, "launch_failed", f"{message}: {_RESOURCE_ADVICE}"))
+        if _INVALID_REQUEST.search(message):
+            return Submission(failure=Interruption(JobState.FAILED, "launch_failed", message))
+        if _CONTROLLER_OUTAGE.search(message) and time.monotonic() > self._answered_at + self._controller_timeout:
+            return Submission(failure=Interruption(JobState.FAILED, TASKS_LOST_CODE, message))
+        return Submission(deferral=BackendWait(PENDING_CODE, f"Slurm does not accept its job now: {message}"))
 
-    def _build_sbatch_command(self, directory: JobDirectory, allocation: Allocation, max_time: str) -> list[str]:
-        memory_size = allocation.memory_size
-        # Since Slurm 22.05, srun does not inherit --cpus-per-task, which Slurm raises to satisfy MaxMemPerCPU.
-        script = 'srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --kill-on-bad-exit=0 --wait=0 '
-        script += shlex.join(build_supervisor_command(self._options.python, directory))
-        script += ' || { srun --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 '
-        script += f"{shlex.quote(self._options.python)} -I -m costage.worker.stale_mounts >/dev/null 2>&1; exit 1; }}"
+    async def _submit_job(self, request: PilotRequest, count: int) -> str:
+        max_time = self._max_time or await self._fetch_partition()
+        allocation, memory_size = request.allocation, request.allocation.memory_size
         time_limit = max(allocation.time_limit * _TIME_MARGIN, allocation.time_limit + _MIN_EXTRA_TIME)
         # Jobs inherit no rlimit of the agent.
-        defaults = [f"--time={math.ceil(min(time_limit, _parse_time(max_time)) / 60)}", "--propagate=NONE"]
+        defaults = [f"--time={math.ceil(min(time_limit, max_time) / 60)}", "--propagate=NONE", "--output=/dev/null"]
         values = {
-            "job-name": _get_job_name(directory),
+            "job-name": _get_job_name(request.attempt_path),
             "partition": self._options.partition,
             "reservation": self._options.reservation,
-            "ntasks": allocation.process_count,
+            "array": count > 1 and not request.is_joint and f"0-{count - 1}",
+            "ntasks": count if request.is_joint else 1,
             "cpus-per-task": allocation.cpu_count,
             "mem-per-cpu": memory_size and f"{math.ceil(memory_size / allocation.cpu_count / 2**20)}M",
-            "chdir": directory.run_path,
-            "output": directory.supervisor_log_path.name,
-            "wrap": script,
+            "chdir": "/",
         }
         options = [f"--{name}={value}" for name, value in values.items() if value]
-        return ["sbatch", *defaults, *self._options.sbatch_options, "--parsable", "--hold", "--no-requeue", *options]
+        command = ["sbatch", *defaults, *self._options.sbatch_options, "--parsable", "--no-requeue", *options]
+        script = self._build_script(request)
+        output = await self._run_command(*command, script=script, **request.account.get_spawn_options())
+        self._known_ids.add(slurm_id := output.strip().partition(";")[0])
+        return slurm_id
 
-    def get_wait(self, directory: JobDirectory) -> BackendWait | None:
-        return self._waits.get(directory.handle_path)
+    def _build_script(self, request: PilotRequest) -> str:
+        """Slurm shows a job's script only to its owner and to operators."""
+        python = shlex.quote(self._options.python)
+        pilot = shlex.join(build_pilot_command(self._options.python))
+        cleanup = f"{python} -I -m costage.worker.stale_mounts"
+        if request.is_joint and request.count > 1:
+            # Since Slurm 22.05, srun does not inherit --cpus-per-task, which Slurm raises to satisfy MaxMemPerCPU.
+            pilot = f'srun --export=ALL --cpus-per-task="$SLURM_CPUS_PER_TASK" --kill-on-bad-exit=0 --wait=0 {pilot}'
+            cleanup = f'srun --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 {cleanup}'
+        return (
+            "#!/bin/sh\n"
+            f"export {TICKET_VARIABLE}={shlex.quote(request.ticket)}\n"
+            f"export {RANK_VARIABLE}=$(({request.first_rank} + ${{SLURM_ARRAY_TASK_ID:-0}}))\n"
+            f"command -v {python} || exit 127\n"
+            "trap : TERM\n"
+            f"{pilot} || {{ status=$?; {cleanup}; exit $status; }}\n"
+        )
 
-    async def wait_for_exit(self, directory: JobDirectory) -> Interruption | None:
+    async def watch_pilots(
+        self, attempt_path: Path, group: PilotGroup, ranks: Iterable[int], handle_status: StatusHandler
+    ) -> None:
+        self._watches.append(watch := _Watch(_get_job_name(attempt_path), group, set(ranks), handle_status))
+        self._known_ids.add(group.handle)
+        self._changed_at = time.monotonic()
+        self._needs_poll.set()
         try:
-            return await self._follow_job(directory, _read_slurm_id(directory))
+            await watch.has_ended.wait()
         finally:
-            self._waits.pop(directory.handle_path, None)
-            self._stopped_paths.discard(directory.handle_path)
+            self._watches.remove(watch)
+            self._known_ids.discard(group.handle)
+            self._cancelled_ranks.pop(group, None)
 
-    async def _follow_job(self, directory: JobDirectory, slurm_id: str) -> Interruption | None:
-        timeout, submitted_at, interruption = self._options.start_timeout, time.monotonic(), None
+    def cancel_pilots(self, group: PilotGroup, ranks: Iterable[int]) -> None:
+        self._cancelled_ranks.setdefault(group, set()).update(ranks)
+        self.request_update()
+
+    def request_update(self) -> None:
+        self._requested_at = time.monotonic()
+        self._needs_poll.set()
+
+    async def _poll_jobs(self) -> None:
         while True:
-            state, reason, is_preempted = await self._fetch_state(directory, slurm_id)
-            # A job that exits within the GraceTime of its preemption ends as COMPLETED or FAILED.
-            if state in ("COMPLETED", "FAILED") and not is_preempted:
-                return interruption
-            # After a restart, only this file tells the agent's own `scancel` from a user's.
-            if state == "CANCELLED" and directory.stop_path.exists():
-                return interruption
-            if (state := "PREEMPTED" if state in ("COMPLETED", "FAILED") else state) in _INTERRUPTIONS:
-                message = f"Slurm ended its job {slurm_id} as {state}"
-                return interruption or Interruption(*_INTERRUPTIONS[state], message)
-            age, wait = time.monotonic() - submitted_at, BackendWait()
-            if state in _WAITING_STATES:
-                wait = BackendWait("slurm_pending", f"Slurm has its job {slurm_id} pending: {reason}")
-            elif state in ("SUSPENDED", "STOPPED"):
-                wait = BackendWait("suspended", f"Slurm has suspended its job {slurm_id}")
-            self._waits[directory.handle_path] = wait
-            if state in _WAITING_STATES and timeout is not None and age > timeout:
-                message = f"Slurm did not start its job {slurm_id} within {timeout:g} s: {reason}"
-                interruption = Interruption(JobState.REVOKED, "start_deadline", message)
-                await self.kill_job(directory)
-            elif (state, reason) == ("PENDING", "BadConstraints"):
-                # Slurm compares a held job with the nodes only at its release.
-                message = f"no nodes have the resources that Slurm's job {slurm_id} requires: check --cpus and --memory"
-                interruption = Interruption(JobState.FAILED, "launch_failed", message)
-                await self.kill_job(directory)
-            elif reason == "JobHeldUser":
-                await self._try_command("scontrol", "release", slurm_id)
-            await self._wait_for_change(directory, not wait.reason_code, age)
+            if (watches := [watch for watch in self._watches if watch.ranks]) or self._doubtful_names:
+                started_at = time.monotonic()
+                try:
+                    await self._update_watches(watches)
+                    busy_time = time.monotonic() - started_at
+                except UnavailableError as error:
+                    _logger.warning("%s", error)
+                    self._changed_at, busy_time = time.monotonic(), 0.0
+                await asyncio.sleep(min(max(busy_time / _MAX_QUERY_FRACTION, MIN_POLL_INTERVAL), MAX_POLL_INTERVAL))
+            if (now := time.monotonic()) > self._requested_at + POLL_INTERVAL or not watches:
+                interval = min(max((now - self._changed_at) / 10, POLL_INTERVAL), MAX_POLL_INTERVAL)
+                await wait_for_event(self._needs_poll, interval)
 
-    async def _wait_for_change(self, directory: JobDirectory, is_running: bool, age: float) -> None:
-        """Spare slurmctld: return early only if the supervisors' reports contradict `is_running`."""
-        deadline = time.monotonic() + (MAX_POLL_INTERVAL if is_running else min(age / 10, MAX_POLL_INTERVAL))
-        sequences = await asyncio.to_thread(_read_sequences, directory)
-        while True:
-            await asyncio.sleep(POLL_INTERVAL)
-            previous_sequences, sequences = sequences, await asyncio.to_thread(_read_sequences, directory)
-            is_reporting = bool(sequences) and not sequences.items() & previous_sequences.items()
-            if (
-                is_reporting != is_running
-                or time.monotonic() > deadline
-                or directory.handle_path in self._stopped_paths
-            ):
-                return
+    async def _fetch_rows(
+        self, watches: list[_Watch], doubtful_names: set[str]
+    ) -> dict[tuple[str, str], dict[int, _Row]]:
+        """Return the rows by name and id, and then by array index.
 
-    async def _fetch_state(self, directory: JobDirectory, slurm_id: str) -> tuple[str, str, bool]:
-        """Return the job's state, its reason, and whether it was chosen for preemption. Outlasts any outage."""
+        Unlike its id, which a reset of the controller's state gives to another job, the name is unique.
+        """
         # With a name or several ids, squeue loads every job of the cluster.
-        command = ["squeue", "--noheader", "--states=all", f"--jobs={slurm_id}", f"--Format={_SQUEUE_FORMAT}"]
+        selection = f"--name={','.join(doubtful_names | {watch.name for watch in watches})}"
+        selection = f"--jobs={watches[0].group.handle}" if len(watches) == 1 and not doubtful_names else selection
+        options = ["--noheader", "--all", "--array", "--states=all", selection, f"--Format={_SQUEUE_FORMAT}"]
+        try:
+            listing = await self._run_command("squeue", *options)
+        except UnavailableError as error:
+            if "Invalid job id" not in (listing := str(error)):
+                raise
+        jobs: dict[tuple[str, str], dict[int, _Row]] = {}
+        for line in listing.splitlines():
+            match line.split():
+                case [name, job_id, indexes, state, preemption_time, exit_code, *reason]:
+                    fields = state, preemption_time[0].isdigit(), _parse_exit_code(exit_code), " ".join(reason)
+                    jobs.setdefault((name, job_id), {}).update(
+                        {index: _Row(f"{job_id}_{index}", *fields) for index in _parse_indexes(indexes)}
+                        or {0: _Row(job_id, *fields)}
+                    )
+        return jobs
+
+    async def _update_watches(self, watches: list[_Watch]) -> None:
+        doubtful_names = self._doubtful_names - self._submitting_names.keys()
+        if not (watches or doubtful_names):
+            return
+        jobs, cancelled_ids = await self._fetch_rows(watches, doubtful_names), set()
+        self._doubtful_names -= doubtful_names - self._submitting_names.keys()
+        for (name, job_id), rows in jobs.items():
+            is_unknown = name in doubtful_names and job_id not in self._known_ids and name not in self._submitting_names
+            if is_unknown and any(row.state in _WAITING_STATES for row in rows.values()):
+                cancelled_ids.add(job_id)
+        for watch in watches:
+            rows = jobs.get((watch.name, watch.group.handle), {})
+            if rows != watch.rows:
+                watch.rows, self._changed_at = rows, time.monotonic()
+            for rank in list(watch.ranks):
+                row = rows.get(0 if watch.group.is_joint else rank - watch.group.first_rank)
+                if (status := self._build_status(watch, rank, row)).wait is None:
+                    watch.ranks.remove(rank)
+                elif row and (rank in watch.interruptions or rank in self._cancelled_ranks.get(watch.group, ())):
+                    cancelled_ids.update([row.slurm_id] * (row.state != "COMPLETING"))
+                watch.handle_status(rank, status)
+            if not watch.ranks:
+                watch.has_ended.set()
+        if cancelled_ids:
+            self.request_update()
+            await self._run_command("scancel", *sorted(cancelled_ids))
+
+    def _build_status(self, watch: _Watch, rank: int, row: _Row | None) -> PilotStatus:
+        # Slurm forgets a job some minutes after its end, and a pending element of an array at its cancellation.
+        if row is None or (row.state in _FINAL_STATES and rank in watch.interruptions):
+            return PilotStatus(interruption=watch.interruptions.get(rank))
+        # A job that exits within the GraceTime of its preemption ends as COMPLETED or FAILED.
+        if row.state in ("COMPLETED", "FAILED") and not row.is_preempted:
+            return PilotStatus(error=describe_exit(self._options.python, row.exit_status))
+        if row.state in _FINAL_STATES:
+            state = row.state if row.state in _INTERRUPTIONS else "PREEMPTED"
+            message = f"Slurm ended its job {row.slurm_id} as {state}"
+            return PilotStatus(interruption=Interruption(*_INTERRUPTIONS[state], message))
+        if row.state in ("SUSPENDED", "STOPPED"):
+            return PilotStatus(BackendWait(SUSPENDED_CODE, f"Slurm has suspended its job {row.slurm_id}"))
+        if row.state not in _WAITING_STATES:
+            return _RUNNING_STATUS
+        slurm_id, timeout = watch.group.handle, self._options.start_timeout
+        if row.reason == "BadConstraints":
+            message = f"no nodes have the resources that Slurm's job {slurm_id} requires: {_RESOURCE_ADVICE}"
+            watch.interruptions[rank] = Interruption(JobState.FAILED, "launch_failed", message)
+        elif timeout is not None and time.monotonic() > watch.started_at + timeout:
+            message = f"Slurm did not start its job {slurm_id} within {timeout:g} s: {row.reason}"
+            watch.interruptions[rank] = Interruption(JobState.REVOKED, "start_deadline", message)
+        return PilotStatus(BackendWait(PENDING_CODE, f"Slurm has its job {slurm_id} pending: {row.reason}"))
+
+    async def _fetch_partition(self) -> float:
+        """Update the partition's size, and return its `MaxTime`."""
+        partition = self._options.partition
+        output = await self._run_command("sinfo", "--noheader", "--exact", f"--partition={partition}", "-o", "%C %m %l")
+        if not (rows := [line.split() for line in output.splitlines()]):
+            raise UnavailableError(f"Slurm has no partition {partition!r}")
+        # Allocated, idle, other and total CPUs.
+        self.usable_cpu_count = sum(int(count) for row in rows for count in row[0].split("/")[:2])
+        self.host_memory_size = max(int(row[1]) for row in rows) * 2**20
+        self._max_time = _parse_time(rows[0][2])
+        return self._max_time
+
+    async def _poll_partition(self) -> None:
+        counted_at = time.monotonic()
         while True:
             try:
-                listing = await self._run_command(*command)
+                await self._fetch_partition()
+                counted_at = time.monotonic()
             except UnavailableError as error:
-                if "Invalid job id" not in (listing := str(error)):
-                    _logger.warning("%s", error)
-                    await asyncio.sleep(POLL_INTERVAL)
-                    continue
-            match listing.split():
-                case [name, _, state, preemption_time, *reason] if name == _get_job_name(directory):
-                    return state, " ".join(reason), preemption_time[0].isdigit()
-            # Slurm forgets a job some minutes after its end. The supervisors' results then decide.
-            return "COMPLETED", "", False
-
-    async def _try_command(self, *arguments: str) -> str | None:
-        try:
-            return await self._run_command(*arguments)
-        except UnavailableError as error:
-            _logger.warning("%s", error)
-            return None
-
-    async def _run_scancel(self, directory: JobDirectory, *options: str) -> None:
-        if directory.handle_path in self._waits:
-            self._stopped_paths.add(directory.handle_path)
-        with contextlib.suppress(OSError):
-            await asyncio.to_thread(directory.stop_path.touch, 0o600)
-        await self._try_command("scancel", f"--name={_get_job_name(directory)}", *options)
-
-    async def terminate_job(self, directory: JobDirectory) -> None:
-        await self._run_scancel(directory, "--state=PENDING")
-        # Without --signal, srun gets SIGTERM too, and then kills its tasks with no grace period.
-        await self._run_scancel(directory, "--state=RUNNING", "--signal=TERM")
-
-    async def kill_job(self, directory: JobDirectory) -> None:
-        await self._run_scancel(directory)
-
-    async def _fetch_host_memory_size(self) -> int | None:
-        partition = f"--partition={self._options.partition}"
-        output = await self._run_command("sinfo", "--noheader", "--exact", partition, "--format=%m")
-        return max((int(size) * 2**20 for size in output.split()), default=None)
-
-    async def count_usable_cpus(self) -> int | None:
-        try:
-            allocated_count, idle_count, _, _ = map(int, (await self._fetch_partition_field("%C")).split("/"))
-            self._usable_cpu_count, self._counted_at = allocated_count + idle_count, time.monotonic()
-            self.host_memory_size = await self._fetch_host_memory_size()
-        except UnavailableError as error:
-            _logger.warning("%s", error)
-            # Launches outlast a short outage. In a longer one, jobs wait in the broker's queue.
-            if time.monotonic() - self._counted_at > self._controller_timeout / 2:
-                self._usable_cpu_count = 0
-        return self._usable_cpu_count
+                _logger.warning("%s", error)
+                # Launches outlast a short outage. In a longer one, jobs wait in the broker's queue.
+                if time.monotonic() - counted_at > self._controller_timeout / 2:
+                    self.usable_cpu_count = 0
+            await asyncio.sleep(CPU_POLL_INTERVAL)
 
 
 def _parse_time(text: str) -> float:
@@ -274,22 +382,20 @@ def _parse_time(text: str) -> float:
     return sum(number * unit for number, unit in zip(numbers, (1, 60, 3600, 86400), strict=False)) or math.inf
 
 
-def _read_sequences(directory: JobDirectory) -> dict[Path, int]:
-    """Return the sequence numbers of the reports of the Slurm job's supervisors that have not ended."""
-    sequences = {}
-    with contextlib.suppress(OSError):
-        for path in (
-            directory.list_report_paths() if directory.rank is None else [directory.get_report_path(directory.rank)]
-        ):
-            if (report := decode_report(read_worker_file(path, 0, 1 << 20), SupervisorReport)) and not report.is_final:
-                sequences[path] = report.sequence
-    return sequences
+def _parse_indexes(text: str) -> list[int]:
+    """Parse `N/A`, `3` or `0-4,7%2`. squeue does not expand the elements that ended while they were pending."""
+    ranges = re.findall(r"(\d+)(?:-(\d+))?(?::(\d+))?", text.partition("%")[0])
+    return [
+        index for first, last, step in ranges for index in range(int(first), int(last or first) + 1, int(step or 1))
+    ]
 
 
-def _get_job_name(directory: JobDirectory) -> str:
-    """Unlike its id, which a reset of the controller's state gives to another job, the name is unique."""
-    return f"costage-{directory.path.name}{directory.suffix}"
+def _parse_exit_code(text: str) -> int:
+    """Depending on its release, squeue prints `STATUS:SIGNAL` or the result of wait()."""
+    with contextlib.suppress(ValueError):
+        return int(text.partition(":")[0]) if ":" in text else int(text) >> 8
+    return 0
 
 
-def _read_slurm_id(directory: JobDirectory) -> str:
-    return directory.handle_path.read_text().strip()
+def _get_job_name(attempt_path: Path) -> str:
+    return f"costage-{attempt_path.name}"

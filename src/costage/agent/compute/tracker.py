@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from costage.agent.compute.backend import Interruption
-from costage.agent.compute.pool import JobProgress
+from costage.agent.compute.progress import JobProgress
 from costage.model.jobs import (
     NOTICE_PERIOD,
     STARVATION_CODE,
@@ -32,9 +32,9 @@ from costage.model.tasks import (
     list_unfinished_tasks,
     subtract_task_set,
 )
+from costage.protocol.pilot_api import ShareResult
 from costage.protocol.service_api import JobReport
 from costage.worker.errors import LOSS_CODES
-from costage.worker.job_directory import ShareResult
 
 MAX_NOTICE_COUNT = 32
 MAX_WARNING_COUNT = 8
@@ -102,15 +102,15 @@ class JobTracker:
         site: str,
         state: ClusterState,
         attempts: Iterable[Attempt],
-        has_handle: Callable[[Attempt], bool] = lambda _: False,
+        has_journal: Callable[[Attempt], bool] = lambda _: False,
     ) -> None:
-        """`has_handle` tells whether a job directory, which may outlive the agent's disk, records a launch."""
-        self._has_handle = has_handle
+        """`has_journal` tells whether a job directory, which may outlive the agent's disk, records a launch."""
+        self._has_journal = has_journal
         self._site = site
         self._state = state
         self._attempts = {attempt.job_id: attempt for attempt in attempts}
         self._progress: dict[int, JobProgress] = {}
-        """Not saved, since the supervisors' files have it."""
+        """Not saved, since the attempts' journals have it."""
         self.read_sizes: dict[int, int] = {}
         self._unstarved_tasks: dict[int, bytes] = {}
         """By job id, the tasks that had exited before any starvation was known."""
@@ -196,7 +196,7 @@ class JobTracker:
         if status.state is JobState.ADMITTED and status.attempt == plan.attempt:
             return
         is_new = not (may_have_launched or status.is_launched or find_revocation(status.notices))
-        if (is_new and self.is_desired(attempt)) or self._has_handle(attempt):
+        if (is_new and self.is_desired(attempt)) or self._has_journal(attempt):
             attempt = self._save_attempt(
                 replace(
                     attempt, share_indexes=share_indexes, max_width=job.worker_count if job.spec.files_per_task else 0
@@ -217,7 +217,9 @@ class JobTracker:
         if not self._is_synchronized:
             return None
         attempt, grant = self._attempts[job_id], self._state.task_grants.get(job_id)
-        grant = grant or TaskGrant(job_id, 0, attempt.max_width, encode_task_set(attempt.share_indexes))
+        grant = grant or TaskGrant(
+            job_id, 0, attempt.max_width or len(attempt.share_indexes), encode_task_set(attempt.share_indexes)
+        )
         return grant if self.is_desired(attempt) and not attempt.is_stopping else replace(grant, width=0)
 
     def _reconcile_workers(self, attempt: Attempt) -> None:
@@ -325,8 +327,10 @@ class JobTracker:
         results: Sequence[ShareResult],
         interruption: Interruption | None = None,
         error: str = "",
+        *,
+        has_seen_exit: bool = True,
     ) -> None:
-        """No worker is left. `error` is what the supervisor printed, and explains the shares without a result."""
+        """No worker is left. `error` explains the shares without a result."""
         attempt = self._attempts[job_id]
         failures = _list_failures(attempt, results, error)
         progress = self._progress.pop(job_id, JobProgress())
@@ -343,7 +347,9 @@ class JobTracker:
             for result in results
             for notice in result.notices
         )
-        self._save_attempt(replace(attempt, outcome=replace(outcome, usages=usages, task_notices=notices)))
+        self._save_attempt(
+            replace(attempt, outcome=replace(outcome, usages=usages, task_notices=notices, has_seen_exit=has_seen_exit))
+        )
         self._changed_ids[job_id] = None
 
 

@@ -308,6 +308,15 @@ def announce_files(
         threading.Thread(target=prepare_first_file, name="costage-first-file", daemon=True).start()
 
 
+def announce_next_files(session: Session, last_path: str, paths: list[str]) -> None:
+    """Locate the archive files that will follow `last_path`, and let read-ahead continue into them."""
+    context, streams = _process_state.get_context(session)
+    if paths:
+        with streams.read_ahead.lock:
+            streams.read_ahead.file_order.add_next_paths(last_path, paths)
+        context.locator.start_lookup(paths[:LOOKUP_BATCH_SIZE], -math.inf)
+
+
 def open_input(session: Session, path: str, *, timeout: float | None = None) -> InputFile:
     """Open a file, and request its recall if it is cold. `timeout` limits each wait, in seconds."""
     return InputFile(session, path, timeout)

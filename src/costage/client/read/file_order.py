@@ -44,13 +44,21 @@ class FileOrder:
         return bool(self._previous_pass_count)
 
     def add_sequence(self, paths: list[str], next_paths: list[str]) -> None:
-        """Record the files of a worker's task, and of its next one. A known path gets no second predecessor."""
+        """Record the files of a worker's task, and of its next one."""
         if self._scanned_paths and paths != self._task_paths:
             self._pass_count, self._previous_pass_count, self._scanned_paths = 1, self._pass_count, set()
         self._task_paths = paths
         if paths and get_worker_thread_count() == 1:
             self._first_paths[paths[-1]] = paths[0]
-        for previous_path, path in itertools.pairwise(["", *paths, *next_paths]):
+        self._link_paths(paths + next_paths)
+
+    def add_next_paths(self, last_path: str, paths: list[str]) -> None:
+        if last_path in self._next_paths:
+            self._link_paths([last_path, *paths])
+
+    def _link_paths(self, paths: list[str]) -> None:
+        """A known path gets no second predecessor."""
+        for previous_path, path in itertools.pairwise(["", *paths]):
             if path not in self._next_paths:
                 self._next_paths[path] = None
                 self.unclaimed_paths.add(path)

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from costage.client.snapshots import DirectorySnapshot, SnapshotBuilder, format_names, load_snapshot, may_match
 from costage.model.errors import CostageError
+from costage.protocol.job_description import JobDescription
 from costage.worker.directory.copied_matches import CopiedMatches
 from costage.worker.directory.outputs import find_outputs, is_output_name, list_linked_outputs
 from costage.worker.directory.private_directory import PrivateDirectory, raise_if_changed
@@ -17,7 +18,6 @@ from costage.worker.directory.publication import preload_client, publish_outputs
 from costage.worker.directory.run_versions import RunVersions
 from costage.worker.directory.workspace import DirectoryPool, PrivateWorkspace, Workspace, Workspaces
 from costage.worker.errors import ShareError
-from costage.worker.job_description import JobDescription
 from costage.worker.mount import MOUNT_PREFIX
 
 _MAX_LINKED_FILE_COUNT = 10_000

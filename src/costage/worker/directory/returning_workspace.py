@@ -22,6 +22,7 @@ from costage.client.snapshots import LISTED_NAME_COUNT, DirectorySnapshot, Snaps
 from costage.model.durable import write_file
 from costage.model.errors import UsageError
 from costage.model.jobs import STARVATION_CODE
+from costage.protocol.job_description import JobDescription
 from costage.worker.directory.ledger import End, Ledger, LedgerState, Start, sync_paths
 from costage.worker.directory.private_directory import Changes, PrivateDirectory, raise_if_changed
 from costage.worker.directory.returns import Returns, TaskChanges, Version, join_name
@@ -29,7 +30,6 @@ from costage.worker.directory.run_versions import RunVersion, RunVersions
 from costage.worker.directory.workspace import DirectoryPool, PrivateWorkspace, Workspace, Workspaces
 from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import LOSS_CODES, ShareError
-from costage.worker.job_description import JobDescription
 
 _REQUEUE_CODES = (*LOSS_CODES, STARVATION_CODE, "revoked")
 

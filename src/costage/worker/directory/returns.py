@@ -11,8 +11,8 @@ import stat
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from costage.protocol.job_description import JobDescription
 from costage.worker.directory.ledger import Commit, Intent, Ledger, Move
-from costage.worker.job_description import JobDescription
 
 _PARENT_NAME = b"_parent"
 """Stands for `..` below the directories of versions."""

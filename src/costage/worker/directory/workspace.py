@@ -6,10 +6,10 @@ from collections.abc import Generator, Mapping, Sequence
 from pathlib import Path
 
 from costage.client.snapshots import DirectorySnapshot
+from costage.protocol.job_description import JobDescription
 from costage.worker.directory.arguments import PathTranslator
 from costage.worker.directory.private_directory import PrivateDirectory
 from costage.worker.directory_trees import remove_tree
-from costage.worker.job_description import JobDescription
 
 
 class Workspace:
