@@ -1,0 +1,1 @@
+"""One real agent with emulated pilots on the real protocol."""
