@@ -7,7 +7,7 @@ import pytest
 from costage.model.records import FileInfo
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
 from costage.model.striping.tags import TAGS_SIZE
-from costage.mover.spool import SPARE_FRACTION, RecallSpool, SpoolDamagedError
+from costage.mover.spool import RecallSpool, SpoolDamagedError
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError, open_drive
 from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 from costage.testbed.tape_content import generate_content
@@ -128,7 +128,7 @@ def test_file_that_does_not_fit_on_the_disk_is_not_read(tmp_path, library, files
 
 
 def test_spare_files_are_bounded_and_yield_to_a_file_that_needs_their_space(tmp_path, files, drive, monkeypatch):
-    spool, usage = RecallSpool(tmp_path / "spool", int(max(SIZES) / SPARE_FRACTION) + 1), shutil.disk_usage(tmp_path)
+    spool, usage = RecallSpool(tmp_path / "spool", max(SIZES)), shutil.disk_usage(tmp_path)
     for file in files:
         spool.recall_file(file, drive, lambda: None)
     for file in files:

@@ -64,6 +64,7 @@ class Ledger:
     def __init__(self, path: Path) -> None:
         self._lock = threading.Lock()
         self._path, self._log_path = path, f"{path}-wal"
+        self._has_marker = bool(read_marker(path.parent))
         self.is_dirty = True  # A killed predecessor may have left unsynced entries.
         try:
             self._open_database()
@@ -93,7 +94,7 @@ class Ledger:
 
     def _replace_database(self, error: Exception) -> None:
         _logger.error("%s is corrupt, and is replaced by an empty ledger: %s", self._path, error)
-        remove_marker(self._path.parent)
+        self._remove_marker()
         self._database.close()
         Path(self._log_path).unlink(missing_ok=True)
         self._path.replace(f"{self._path}.corrupt")
@@ -136,15 +137,20 @@ class Ledger:
 
     def save_read(self, entry: LedgerEntry) -> None:
         """Save the entry of a read that is about to start."""
-        if read_marker(self._path.parent):
+        if self._has_marker:
             self._write_marker(f"{entry.file.content_id} {entry.read_at!r}")
         self.save_entry(entry)
 
     def _write_marker(self, value: str) -> None:
         try:
             write_marker(self._path.parent, value)
+            self._has_marker = True
         except OSError:
-            remove_marker(self._path.parent)
+            self._remove_marker()
+
+    def _remove_marker(self) -> None:
+        self._has_marker = False
+        remove_marker(self._path.parent)
 
     def delete_entries(self, read_before: float, retained_ids: Collection[int]) -> None:
         statement = "DELETE FROM reads WHERE read_at < ? AND content_id NOT IN (SELECT value FROM json_each(?))"

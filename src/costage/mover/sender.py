@@ -23,7 +23,7 @@ _RECENT_BLOCK_COUNT = 64
 
 
 class _TapeRead:
-    """The blocks of one attempt to read a file. Only `add_block` runs on the drive's thread."""
+    """The blocks of one attempt to read a file. Only `add_block` runs outside the event loop."""
 
     def __init__(self, file: FileInfo, loop: asyncio.AbstractEventLoop) -> None:
         self.file = file

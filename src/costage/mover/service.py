@@ -44,8 +44,8 @@ REPORT_INTERVAL_PER_ORDER = 0.001
 REPORT_TIMEOUT = 3.0
 LEDGER_SYNC_INTERVAL = 0.1
 MAINTENANCE_INTERVAL = 10.0
-GIL_SWITCH_INTERVAL = 0.0001
-"""The drive's thread may wait this long for the event loop after each of its system calls."""
+GIL_SWITCH_INTERVAL = 0.001
+"""The drive's thread may wait this long after each system call. A tenth of it forces switches that cost more."""
 SPARE_TRIM_INTERVAL = 1.0
 
 _logger = logging.getLogger(__name__)

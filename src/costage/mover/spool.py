@@ -1,13 +1,13 @@
 """The mover's local copies of recalled files. Methods block, and different files may be used concurrently.
 
-A block's tags are written after its data, so the size of the tags file gives the offset at which an interrupted read
-resumes. Nothing here is trusted after a restart: each block must match its tags, and the file the archive checksum.
+A block's tags are written after its data, so the size of the tags file, or else the length record of `SpoolWriter`,
+gives the offset at which an interrupted read resumes. Nothing here is trusted after a restart: each block must match
+its tags, and the file the archive checksum.
 """
 
 import asyncio
 import contextlib
 import errno
-import functools
 import itertools
 import os
 import shutil
@@ -15,24 +15,25 @@ import tempfile
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import NamedTuple
 
-from costage.model.checksums import Hasher, get_algorithm
 from costage.model.durable import sync_directory
 from costage.model.errors import IntegrityError
 from costage.model.linux import populate_page_cache, read_without_waiting
 from costage.model.records import FileInfo
-from costage.model.striping.geometry import BLOCK_SIZE, count_blocks, get_block_extent, get_block_size
-from costage.model.striping.tags import TAGS_SIZE, TaggedBlock, tag_block, verify_block
+from costage.model.striping.geometry import BLOCK_SIZE, get_block_extent, get_block_size
+from costage.model.striping.tags import TAGS_SIZE, TaggedBlock, verify_block
 from costage.model.units import format_size
-from costage.tape.drive import DriveFailedError, FileUnavailableError, TapeDrive, TapeFile, TapeReadError
+from costage.mover.spool_writer import SpoolPaths, SpoolWriter
+from costage.tape.drive import DriveFailedError, FileUnavailableError, TapeDrive, TapeFile
 from costage.transfer.buffers import allocate_bytes
 
 MAX_DISK_FRACTION = 0.9
 SPARE_FRACTION = 0.05
+"""With the spare files, the spool may exceed its capacity by this part."""
 SPARE_LIFETIME = 10.0
 MAX_SPARE_COUNT = 256
 """Delivered data files are kept to be overwritten, which allocates no page cache (journal/staging-rate.md)."""
@@ -55,60 +56,18 @@ class SpoolDamagedError(IntegrityError):
     """A verified spool file is missing, unreadable, or no longer matches its tags."""
 
 
-class _Digester:
-    """Computes the archive checksum and the tags in one pass over chunks of any size."""
-
-    def __init__(self, file: FileInfo, tags_file: BinaryIO, handle_block: Callable[[TaggedBlock], None]) -> None:
-        self.size = 0
-        self._handle_block = handle_block
-        self._file = file
-        self._tags_file = tags_file
-        self._hasher = Hasher(get_algorithm(file.checksum))
-        self._block_size = get_block_size(file.size)
-        self._block_number = 0
-        self._partial_block = bytearray()
-
-    def update(self, chunk: bytes) -> None:
-        self.size += len(chunk)
-        if self.size > self._file.size:
-            raise TapeReadError(f"the file is longer than the expected {self._file.size} bytes")
-        self._hasher.update(chunk)
-        remainder = memoryview(chunk)
-        while remainder:
-            length = self._block_size - len(self._partial_block)
-            part, remainder = remainder[:length], remainder[length:]
-            if len(part) == self._block_size:
-                self._write_tags(part)
-            else:
-                self._partial_block += part
-                if len(self._partial_block) == self._block_size:
-                    self._write_tags(self._partial_block)
-
-    def _write_tags(self, data: bytearray | memoryview) -> None:
-        block = tag_block(self._file.content_id, self._block_number, data)
-        self._tags_file.write(block.tags)
-        self._tags_file.flush()
-        self._handle_block(block)
-        self._block_number += 1
-        self._partial_block = bytearray()
-
-    def finish_and_verify(self) -> None:
-        if self.size != self._file.size:
-            raise TapeReadError(f"expected {self._file.size} bytes, read {self.size}")
-        if self._partial_block:
-            self._write_tags(self._partial_block)
-        if (checksum := self._hasher.get_checksum()) != self._file.checksum:
-            raise TapeReadError(f"expected checksum {self._file.checksum}, computed {checksum}")
+def _read_into(descriptor: int, buffer: memoryview, offset: int) -> int:
+    return os.preadv(descriptor, [buffer], offset)
 
 
 class SpoolReader:
     """Reads a spool file, also after its deletion. Garbage collection closes it, after the last read."""
 
-    def __init__(self, file: FileInfo, data_path: Path, tags_path: Path) -> None:
+    def __init__(self, file: FileInfo, paths: SpoolPaths) -> None:
         self._file = file
         self._descriptors: list[int] = []
         try:
-            for path in (data_path, tags_path):
+            for path in (paths.data, paths.tags):
                 self._descriptors.append(os.open(path, os.O_RDONLY))
                 weakref.finalize(self, os.close, self._descriptors[-1])
         except FileNotFoundError as error:
@@ -117,10 +76,10 @@ class SpoolReader:
     async def read_block(self, number: int) -> TaggedBlock:
         # The block is nearly always in the page cache, and a thread would cost more than the copy.
         with contextlib.suppress(SpoolDamagedError):
-            return self._load_block(number, read_without_waiting)
-        return await asyncio.to_thread(self._load_block, number, _read_into)
+            return self.load_block(number, read_without_waiting)
+        return await asyncio.to_thread(self.load_block, number)
 
-    def _load_block(self, number: int, read_into: Callable[[int, memoryview, int], int]) -> TaggedBlock:
+    def load_block(self, number: int, read_into: Callable[[int, memoryview, int], int] = _read_into) -> TaggedBlock:
         data_descriptor, tags_descriptor = self._descriptors
         offset, length = get_block_extent(self._file.size, number)
         (data, view), tags = allocate_bytes(length), bytearray(TAGS_SIZE)
@@ -133,10 +92,6 @@ class SpoolReader:
         if read_size < length or not verify_block(self._file.content_id, block):
             raise SpoolDamagedError(f"block {number} of the spool file of {self._file.path} does not match its tag")
         return block
-
-
-def _read_into(descriptor: int, buffer: memoryview, offset: int) -> int:
-    return os.preadv(descriptor, [buffer], offset)
 
 
 def _allocate_pages(path: Path, offset: int) -> None:
@@ -162,6 +117,10 @@ class RecallSpool:
         self._spare_lock = threading.Lock()
         self._trim_lock = threading.Lock()
         self._allocator = ThreadPoolExecutor(3, "spool-allocator")
+        self._file_sizes = {int(path.stem, 16): path.stat().st_size for path in directory.glob("*.data")}
+        for path in [*directory.glob("*.tags"), *directory.glob("*.length")]:
+            if int(path.stem, 16) not in self._file_sizes:
+                path.unlink()  # A crash has interrupted the file's deletion.
         self._spares: list[_Spare] = []
         """The oldest first."""
         self._spare_numbers = itertools.count()
@@ -171,16 +130,18 @@ class RecallSpool:
         self._unsynced_ids = set(self.list_sizes())  # A killed predecessor may not have synced them.
         self._is_directory_synced = False
 
-    def _get_paths(self, content_id: int) -> tuple[Path, Path]:
-        return self._directory / f"{content_id:016x}.data", self._directory / f"{content_id:016x}.tags"
+    def _get_paths(self, content_id: int) -> SpoolPaths:
+        return SpoolPaths._make(self._directory / f"{content_id:016x}.{suffix}" for suffix in SpoolPaths._fields)
 
     def get_size(self, content_id: int) -> int:
         """Return how many bytes of the file the spool has."""
+        paths = self._get_paths(content_id)
         try:
-            size, tags_size = (path.stat().st_size for path in self._get_paths(content_id))
+            length, size, tags_size = paths.read_length(), paths.data.stat().st_size, paths.tags.stat().st_size
         except FileNotFoundError:
             return 0
-        return min(tags_size // TAGS_SIZE * get_block_size(size), size)
+        block_size = get_block_size(size)
+        return size if length >= size else min(max(tags_size // TAGS_SIZE, length // block_size) * block_size, size)
 
     def list_sizes(self) -> dict[int, int]:
         """Return the byte count of each spool file, by content id."""
@@ -190,7 +151,7 @@ class RecallSpool:
     def sync_changed_files(self) -> None:
         """Fsync the files that were written since the previous call."""
         content_ids = [self._unsynced_ids.pop() for _ in range(len(self._unsynced_ids))]
-        for path in itertools.chain.from_iterable(map(self._get_paths, content_ids)):
+        for path in (path for paths in map(self._get_paths, content_ids) for path in (paths.data, paths.tags)):
             with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                 os.fsync(file.fileno())
         if not self._is_directory_synced:
@@ -228,66 +189,92 @@ class RecallSpool:
         `drive` reads only what neither this spool nor `fetch_blocks` has. `handle_block` receives every block in
         order, once the spool has it, and before the checksum is known.
         """
-        data_path, tags_path = self._get_paths(file.content_id)
-        is_resumed = data_path.exists() and tags_path.exists()
-        offset, allocated_size, block_size = 0, file.size, get_block_size(file.size)
+        paths, writer, allocated_size = self._get_paths(file.content_id), None, file.size
+        is_resumed = file.content_id in self._file_sizes and paths.data.exists() and paths.tags.exists()
+        if file.content_id in self._file_sizes and not is_resumed:
+            self.delete_file(file.content_id)
+
+        def handle_blocks(blocks: list[TaggedBlock]) -> None:
+            self._unsynced_ids.add(file.content_id)
+            for block in blocks:
+                handle_block(block)
 
         # A new file is created at its first chunk, while the drive streams.
-        @functools.cache
-        def open_files() -> tuple[BinaryIO, _Digester]:
-            nonlocal allocated_size
-            tags_file = stack.enter_context(tags_path.open("r+b" if is_resumed else "wb"))
-            if not is_resumed:
-                self._create_data_file(data_path, file.size)
-                allocated_size = (data_path.stat().st_size // _ALLOCATION_SIZE + 1) * _ALLOCATION_SIZE
-            data_file = stack.enter_context(data_path.open("r+b"))
-            data_file.truncate(file.size)
-            self._is_directory_synced = False
-            return data_file, _Digester(file, tags_file, handle_block)
+        def get_writer() -> SpoolWriter:
+            nonlocal writer, allocated_size
+            if writer is None:
+                if not is_resumed:
+                    self._create_data_file(file)
+                    allocated_size = (paths.data.stat().st_size // _ALLOCATION_SIZE + 1) * _ALLOCATION_SIZE
+                writer = stack.enter_context(contextlib.closing(SpoolWriter(file, paths, handle_blocks)))
+                self._is_directory_synced = False
+            return writer
+
+        def get_offset() -> int:
+            return writer.size if writer else 0
 
         def write_chunk(chunk: bytes) -> None:
-            nonlocal offset, allocated_size
+            nonlocal allocated_size
             report_progress()
-            data_file, digester = open_files()
-            while allocated_size < min(offset + _ALLOCATION_DISTANCE, file.size):
-                self._allocator.submit(_allocate_pages, data_path, allocated_size)
-                allocated_size += _ALLOCATION_SIZE
-            data_file.write(chunk)
-            data_file.flush()
-            digester.update(chunk)
-            offset = digester.size
+            get_writer().write_chunk(chunk)
             self._unsynced_ids.add(file.content_id)
+            while allocated_size < min(get_offset() + _ALLOCATION_DISTANCE, file.size):
+                self._allocator.submit(_allocate_pages, paths.data, allocated_size)
+                allocated_size += _ALLOCATION_SIZE
 
         with contextlib.ExitStack() as stack:
-            all_tags = tags_path.read_bytes() if is_resumed else b""
-            for number in range(len(all_tags) // TAGS_SIZE):
-                data_file, digester = open_files()
-                data, tags = data_file.read(block_size), all_tags[number * TAGS_SIZE : (number + 1) * TAGS_SIZE]
-                if not verify_block(file.content_id, TaggedBlock(number, data, tags)):
-                    data_file.seek(offset)
-                    os.truncate(tags_path, number * TAGS_SIZE)
-                    if len(all_tags) // TAGS_SIZE >= count_blocks(file.size):
-                        # No cartridge was mounted for a file that looked complete.
-                        raise FileUnavailableError(f"block {number} of the spool file does not match its tag")
-                    break
-                digester.update(data)
-                offset = digester.size
+            for data in self._iterate_stored_blocks(file) if is_resumed else ():
+                get_writer().add_stored_chunk(data)
                 report_progress()
-            if offset < file.size:
-                self._check_free_space(file.size - offset)
-                for data in fetch_blocks(file, offset // block_size) if fetch_blocks else ():
+            if get_offset() < file.size:
+                self._check_free_space(file.size - get_offset())
+                for data in fetch_blocks(file, get_offset() // get_block_size(file.size)) if fetch_blocks else ():
                     write_chunk(data)
-            if offset < file.size:
+            if get_offset() < file.size:
                 try:
-                    drive.read_file(convert_to_tape_file(file), offset, write_chunk)
+                    drive.read_file(convert_to_tape_file(file), get_offset(), write_chunk)
                 except (DriveFailedError, FileUnavailableError):
                     # A drive that fails after the last byte must not cause a second read.
-                    if offset < file.size:
+                    if get_offset() < file.size:
                         raise
-            open_files()[1].finish_and_verify()
+            get_writer()
+        get_writer().verify_checksum()
 
-    def _create_data_file(self, path: Path, size: int) -> None:
+    def _iterate_stored_blocks(self, file: FileInfo) -> Iterator[bytes]:
+        """Yield the blocks that an earlier attempt has stored, up to the first damaged one, and discard the others."""
+        paths, block_size = self._get_paths(file.content_id), get_block_size(file.size)
+        all_tags = paths.tags.read_bytes()
+        stored_size = min(max(self.get_size(file.content_id), len(all_tags) // TAGS_SIZE * block_size), file.size)
+        with paths.data.open("rb") as data_file:
+            for number in range(-(-stored_size // block_size)):
+                data, tags = data_file.read(block_size), all_tags[number * TAGS_SIZE : (number + 1) * TAGS_SIZE]
+                is_whole = len(data) == get_block_extent(file.size, number)[1]
+                if not is_whole or (
+                    len(tags) == TAGS_SIZE and not verify_block(file.content_id, TaggedBlock(number, data, tags))
+                ):
+                    paths.length.unlink(missing_ok=True)
+                    os.truncate(paths.tags, min(number * TAGS_SIZE, len(all_tags)))
+                    if stored_size >= file.size:
+                        # No cartridge was mounted for a file that looked complete.
+                        raise FileUnavailableError(f"block {number} of the spool file does not match its tag")
+                    return
+                yield data
+
+    def read_stored_block(self, file: FileInfo, number: int) -> bytes:
+        """Return a block of a file that may be incomplete and unverified; nothing if it is missing or damaged."""
+        paths, (offset, length) = self._get_paths(file.content_id), get_block_extent(file.size, number)
+        with contextlib.suppress(SpoolDamagedError, OSError):
+            # In this order, since the tags replace the length record.
+            if paths.read_length() < offset + length or paths.tags.stat().st_size >= (number + 1) * TAGS_SIZE:
+                return bytes(self.open_file(file).load_block(number).data)
+            with paths.data.open("rb") as data_file:
+                return os.pread(data_file.fileno(), length, offset)
+        return b""
+
+    def _create_data_file(self, file: FileInfo) -> None:
+        path, size = self._get_paths(file.content_id).data, file.size
         with self._spare_lock:
+            self._file_sizes[file.content_id] = size
             spares = [spare for spare in self._list_unused_spares() if spare.size <= size + MAX_TRUNCATION_SIZE]
             if spare := min(spares, key=lambda each: abs(each.size - size), default=None):
                 self._spares.remove(spare)
@@ -297,20 +284,21 @@ class RecallSpool:
 
     def open_file(self, file: FileInfo) -> SpoolReader:
         with self._spare_lock:
-            reader = SpoolReader(file, *self._get_paths(file.content_id))
+            reader = SpoolReader(file, self._get_paths(file.content_id))
             self._readers[reader] = file.content_id
         return reader
 
     def delete_file(self, content_id: int) -> None:
         """Make the data file a spare, which takes no time. `trim_spares` frees the space."""
-        data_path, tags_path = self._get_paths(content_id)
+        data_path = (paths := self._get_paths(content_id)).data
         with self._spare_lock, contextlib.suppress(OSError):
+            self._file_sizes.pop(content_id, None)
             size, spare_path = data_path.stat().st_size, self._directory / f"{next(self._spare_numbers)}.spare"
             self._spares.append(
                 _Spare(data_path.rename(spare_path), size, content_id, time.monotonic() + SPARE_LIFETIME)
             )
-        data_path.unlink(missing_ok=True)
-        tags_path.unlink(missing_ok=True)
+        for path in paths:
+            path.unlink(missing_ok=True)
 
     def trim_spares(self, max_count: int = MAX_SPARE_COUNT) -> None:
         with self._trim_lock:
@@ -320,7 +308,8 @@ class RecallSpool:
     def _take_excess_spare(self, max_count: int) -> _Spare | None:
         with self._spare_lock:
             spares = self._list_unused_spares()
-            has_room = sum(spare.size for spare in spares) <= SPARE_FRACTION * self.capacity
+            size = sum(spare.size for spare in spares) + sum(self._file_sizes.values())
+            has_room = size <= (1 + SPARE_FRACTION) * self.capacity
             if not spares or (has_room and len(spares) <= max_count and time.monotonic() < spares[0].expiry_time):
                 return None
             self._spares.remove(spares[0])

@@ -11,7 +11,7 @@ from costage.model.errors import CostageError
 from costage.model.identity import Identity
 from costage.model.records import FileInfo
 from costage.model.striping.geometry import count_blocks
-from costage.mover.spool import RecallSpool, SpoolDamagedError
+from costage.mover.spool import RecallSpool
 from costage.protocol.mover_api import ReadSpoolBlock
 from costage.protocol.rpc_async import AsyncRpcClient
 from costage.protocol.rpc_server import RpcServer
@@ -37,10 +37,7 @@ class SpoolSharing:
     async def serve_spool(self, spool: RecallSpool) -> AsyncIterator[None]:
         async def read_block(identity: Identity, request: ReadSpoolBlock) -> bytes:
             identity.require_service()
-            try:
-                return bytes((await spool.open_file(request.file).read_block(request.block_number)).data)
-            except SpoolDamagedError:
-                return b""
+            return await asyncio.to_thread(spool.read_stored_block, request.file, request.block_number)
 
         server = RpcServer(self._config.security_directory, [ReadSpoolBlock], read_block)
         try:

@@ -45,6 +45,8 @@ class SpoolCopies:
             return frozenset()
         urgencies = self._order.get_last_urgencies(file_ids)
         is_useful = (urgencies > 0) & (index.sealed[file_ids] > 0) & ~index.is_recalling[file_ids]
+        # No job needs a file after its only one has released the pin.
+        is_useful &= (index.pinned[file_ids] == 0) | (urgencies < self._order.get_urgencies(file_ids))
         # A file that is needed soon stays in its cache anyway.
         file_ids = file_ids[is_useful][urgencies[is_useful].argsort(kind="stable")][:MAX_KEPT_FILE_COUNT]
         fits = index.sizes[file_ids].cumsum() <= self._capacities[mover] - ordered_size
