@@ -45,6 +45,8 @@ class OverviewBuilder:
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         # A recovery records the recalls that it infers with an earlier time.
         if isinstance(new, RecallCompletion) and new.completed_at >= self._context.started_at:
+            if (recall := self._context.state.recalls.get(new.file_id)) and recall.is_spooled and not recall.cause:
+                return  # It was delivered again without a tape read.
             size = self._unused_sizes[new.file_id] = int(self._index.sizes[new.file_id : new.file_id + 1].sum())
             self._completed_recall_count += 1
             self._recalled_size += size
