@@ -36,6 +36,7 @@ def _submit_job(job: JobFile, directory: Path, site: str, worker_count: int, dry
     # The placeholder makes costage mount the dataset.
     command = [sys.executable, "-m", worker.__name__, str(directory), *["{file_list}"] * job.reads_in_turn]
     options = {"site": site, "workers": worker_count, "rate": f"{job.rate:f}B/s", "time": f"{TIMEOUT}s"}
+    options |= {"read_fraction": job.coverage} if job.pattern == "scan" else {}
     options |= {"directory": directory, "shared_directory": True}  # The workers coordinate through its files.
     environment = {**os.environ, "PYTHONPATH": _PYTHON_PATH}
     client = costage.Client()

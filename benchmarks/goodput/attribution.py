@@ -18,7 +18,19 @@ Series = NDArray[np.float64]
 _STEP_COUNT = 2000
 _DRIVE_CODES = ("cache", "recall_window", "recall_quota", "data_unreachable")
 """If jobs with files on tape wait for several causes, the first of these idles the drives."""
-_SLOT_CODES = ("launch", "save", "running", "starting", "slots", "disk_time", "link", "staging", "cache", "tape")
+_SLOT_CODES = (
+    "launch",
+    "save",
+    "running",
+    "starting",
+    "slots",
+    "disk_time",
+    "scan_rate",
+    "link",
+    "staging",
+    "cache",
+    "tape",
+)
 """An empty slot goes to the waiting job that is nearest to using it, in this order."""
 
 

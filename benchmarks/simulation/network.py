@@ -36,6 +36,8 @@ class NetworkModel:
         self.write_rates: defaultdict[str, float] = defaultdict(float)
         """By site, what recalls and outputs wrote in the latest step."""
         self.saturated_links: set[LinkKey] = set()
+        self.read_rates: dict[LinkKey, float] = {}
+        """What remote reads got in the latest step."""
         self.read_fractions: dict[LinkKey, float] = {}
         """For an overloaded link, the fraction of their rate that remote reads get."""
         self.latency = 0.0
@@ -64,8 +66,9 @@ class NetworkModel:
         """`spare_rates` has what each site's disks have left for writes."""
         self.saturated_links = {link for link, rate in read_rates.items() if rate > self.get_rate(link)}
         self.read_fractions = {link: self.get_rate(link) / read_rates[link] for link in self.saturated_links}
-        for link, rate in read_rates.items():
-            self.received_sizes[link[1]] += int(min(rate, self.get_rate(link)) * duration) * (link[0] != link[1])
+        self.read_rates = {link: min(rate, self.get_rate(link)) for link, rate in read_rates.items()}
+        for link, rate in self.read_rates.items():
+            self.received_sizes[link[1]] += int(rate * duration) * (link[0] != link[1])
         fill_budgets = {site: rate * duration for site, rate in self.fill_rates.items()}
         disk_budgets = {site: spare_rates.get(site, 0) * duration for site in self.fill_rates}
         self.write_rates.clear()

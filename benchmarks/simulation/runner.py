@@ -12,6 +12,7 @@ from benchmarks.goodput.worker import WorkerResult
 from benchmarks.goodput.workload import DISK_RATE, Fault, Job, Workload
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
 from benchmarks.simulation.tape import MountPolicy
+from costage.blockserver.disk.memory import compute_default_run_memory
 from costage.model.config import ClusterConfig
 from costage.model.errors import JobRefusedError
 from costage.model.jobs import JobSpec
@@ -81,6 +82,8 @@ class Simulation:
             site.disk_rate = (
                 data_path.disk_efficiency * DISK_RATE * factor if workload.parameters.disks_per_host else None
             )
+            for server in next(each.servers for each in workload.topology.sites if each.name == name):
+                site.run_memory = server.memory and compute_default_run_memory(server.memory)
             model.network.fill_rates[name] = FILL_FRACTION * sum(
                 each.rate for each in config.servers if each.site == name
             )

@@ -28,6 +28,7 @@ class SiteModel:
         self.usable_cpu_count: int | None = None
         self.disk_rate: float | None = None
         """What a hard disk delivers in long runs. With None, disks limit nothing."""
+        self.run_memory: int | None = None
         self.disk_speeds: dict[str, float] = {}
         self._disk_loads: dict[int, DiskLoad] = {}
         self.spare_rate = float("inf")
@@ -104,6 +105,7 @@ class SiteModel:
                     server.rate,
                     disk_id=server.name,
                     host=server.host,
+                    run_memory=self.run_memory,
                     disk_rate=self.disk_rate and self.disk_rate * self.disk_speeds.get(server.name, 1),
                 )
                 for server in self._servers
@@ -116,6 +118,7 @@ class SiteModel:
             link_rates={
                 link[1]: network.get_rate(link) for link in sorted(network.saturated_links) if link[0] == self.name
             },
+            link_loads={link[1]: rate for link, rate in network.read_rates.items() if link[0] == self.name != link[1]},
             usable_cpu_count=self.usable_cpu_count,
             disk_loads=self._disk_loads,
             writing_disk_count=_WRITE_FACTOR * network.write_rates[self.name] / (self.disk_rate or float("inf")),

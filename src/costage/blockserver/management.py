@@ -14,6 +14,7 @@ from costage.blockserver.disk.labels import LabelStore
 from costage.blockserver.network.dispatcher import MIN_SEND_SIZE, Dispatcher
 from costage.blockserver.network.scheduler import RESERVED_FACTOR
 from costage.model.errors import ProtocolError, SupersededError
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol import block_admin
 from costage.protocol.block import MAX_MESSAGE_SIZE, DiskError, PieceKey
 from costage.protocol.block_admin import (
@@ -142,6 +143,7 @@ class Manager:
             received_site_bytes=dict(self._dispatcher.received_bytes),
             service_rate=self._dispatcher.get_service_rate(),
             disk_rate=meter.run_rate,
+            run_memory=self._disk.runs.slot_count * BLOCK_SIZE,
             busy_time=meter.busy_time,
             writing_time=self._disk.scheduler.writing_time,
             job_usage={

@@ -176,8 +176,8 @@ class Scheduler:
         queue_order = self._complete_round.queue_order if self._complete_round else None
         return PlanningRound(decider, booker, self._supervisor, self._feasibility, self._waiting_files, queue_order)
 
-    def get_total_rate(self, site: str, total_size: int) -> float:
-        return self._feasibility.get_total_rate(site, total_size)
+    def get_total_rate(self, site: str, total_size: int, read_fraction: float | None) -> float:
+        return self._feasibility.get_total_rate(site, total_size, read_fraction)
 
     def check_job(self, job_input: JobInput) -> None:
         self._feasibility.check_memory_size(job_input.job)

@@ -65,6 +65,9 @@ add_job_parameters = _combine_decorators(
         help="Run the command once for each N files, as soon as they are ready. --workers is then the most at once.",
     ),
     click.option("--rate", metavar="RATE", help="The read rate of each worker, such as 50MB/s."),
+    click.option(
+        "--read-fraction", type=float, metavar="FRACTION", help="The part of each file that a scan reads, such as 0.2."
+    ),
     click.option("--time", metavar="DURATION", help="The time limit, such as 30m or 1h30m."),
     click.option(
         "--output",

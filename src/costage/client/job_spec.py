@@ -52,6 +52,7 @@ class ReserveOptions(StageOptions, total=False):
     workers: int | None
     rate: str | None
     time: str | None
+    read_fraction: float | None
     on_revoke: str | None
     secondary: DatasetArgument | None
 
@@ -115,6 +116,7 @@ def build_job_spec(
         label=options.get("label"),
         process_count=_check_count("processes", options.get("processes")),
         files_per_task=_check_count("files_per_task", options.get("files_per_task")),
+        read_fraction=_check_read_fraction(options.get("read_fraction")),
         output_globs=_parse_output_globs(options.get("output")),
         optional_output_globs=_parse_output_globs(options.get("optional_output")),
         uses_shared_directory=bool(options.get("shared_directory")),
@@ -146,6 +148,12 @@ def build_resource_changes(options: RetryOptions) -> ResourceChanges:
 def _check_option_names(options: Mapping[str, object], options_type: type) -> None:
     for option in options.keys() - options_type.__annotations__:
         raise UsageError(f"unknown option {option!r}: the options are {', '.join(options_type.__annotations__)}")
+
+
+def _check_read_fraction(value: object) -> float | None:
+    if value is not None and (isinstance(value, bool) or not isinstance(value, numbers.Real)):
+        raise UsageError(f"invalid read_fraction {value!r}: expected a number from 0.001 to 1")
+    return None if value is None else float(value)
 
 
 def _parse_resources(options: RetryOptions) -> ResourceChanges:

@@ -87,6 +87,8 @@ class JobSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     """Like `output_globs`, but each may match nothing."""
     uses_shared_directory: bool = False
     """Tasks run in `working_directory` itself, and not in private copies."""
+    read_fraction: float | None = None
+    """The part of each file that a forward scan reads. Without it, similar jobs give the first estimate."""
     is_resumable: bool = False
     """A task may run again although that repeats its side effects. A retry can set it."""
     script_digests: dict[str, str] = msgspec.field(default_factory=dict)

@@ -72,6 +72,8 @@ class ServerStatus(msgspec.Struct, frozen=True):
     """By job id, the totals of its reserved reads."""
     received_site_bytes: dict[str, int] = msgspec.field(default_factory=dict)
     """By the client's site, the bytes received since the start."""
+    run_memory: int | None = None
+    """The size of the buffers for loaded runs."""
 
 
 class PieceInfo(msgspec.Struct, frozen=True, array_like=True):

@@ -31,6 +31,7 @@ class ServerHeartbeat(msgspec.Struct, frozen=True):
     host: str = ""
     disk_rate: float | None = None
     """The bytes that a hard disk has recently moved in a second of long runs; None for flash, or before any run."""
+    run_memory: int | None = None
 
 
 class ReplicaKey(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -112,6 +113,8 @@ class AgentReport(ChangeRequest[AgentReply], frozen=True):
     jobs: tuple[JobReport, ...] = ()
     link_rates: dict[str, float] = msgspec.field(default_factory=dict)
     """The rate achieved towards each other site while that link had a backlog."""
+    link_loads: dict[str, float] = msgspec.field(default_factory=dict)
+    """The rate that the servers have sent to each other site in the last second."""
     disk_loads: dict[int, DiskLoad] = msgspec.field(default_factory=dict)
     """By job id, for the reserved reads at this site's servers, wherever the job runs."""
     writing_disk_count: float = 0.0

@@ -64,6 +64,7 @@ class LinkController:
     def __init__(self, config: ClusterConfig, site: str, state: ClusterState, calls: CallTable, poller: ServerPoller):
         self.observed_rates: dict[str, float] = {}
         """The rate towards each site whose link had a backlog throughout the latest interval."""
+        self.sent_rates: dict[str, float] = {}
         self._headroom = config.headroom
         self._ceilings = {
             other: link.rate for link in config.links if site in link.sites for other in link.sites if other != site
@@ -124,7 +125,7 @@ class LinkController:
         has_new_booking = self._update_bookings(now)
         if now >= self._next_update_at:
             self._next_update_at = now + UPDATE_INTERVAL
-            self.observed_rates = {}
+            self.observed_rates, self.sent_rates = {}, {}
             for site in self._ceilings:
                 self._traffic[site] = {name: self._measure_traffic(name, site) for name in self._samples}
                 self._observe_link(site, list(self._traffic[site].values()))
@@ -171,8 +172,10 @@ class LinkController:
         # The backlog of one server, or of a minority, shows slow servers and not a slow link.
         backlogged_count = sum(server.is_backlogged for server in traffic)
         active_count = sum(server.is_backlogged or server.rate > 0 for server in traffic)
+        if rate := sum(server.rate for server in traffic):
+            self.sent_rates[site] = rate
         if backlogged_count >= min(2, len(traffic)) and 2 * backlogged_count > active_count:
-            self.observed_rates[site] = sum(server.rate for server in traffic)
+            self.observed_rates[site] = rate
 
     def _sum_booked_rate(self, now: float, source: str, destination: str) -> float:
         return sum(

@@ -179,6 +179,7 @@ class StorageReconciler:
             deleted=deleted,
             disk_errors={name: server.disk_error for name, server in self._poller.servers.items() if server.disk_error},
             link_rates=self.links.observed_rates,
+            link_loads=self.links.sent_rates,
             disk_loads=self._poller.usage.disk_loads,
             writing_disk_count=self._poller.usage.writing_disk_count,
             pending_repair_count=len(self._degraded_ids) + suspect_count,

@@ -106,6 +106,7 @@ class ServerPoller:
                 status.inventory_id,
                 server.host,
                 status.disk_rate,
+                status.run_memory,
             )
             for name, server in self.servers.items()
             if (status := server.status)

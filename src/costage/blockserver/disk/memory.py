@@ -38,10 +38,14 @@ class HeapTrimmer:
             self._trimmed_size = self._process.memory_info().rss
 
 
+def compute_default_run_memory(server_memory_size: float) -> int:
+    return min(int(_MEMORY_FRACTION * (server_memory_size - _BASE_SIZE)), MAX_RUN_MEMORY)
+
+
 def choose_run_memory(configured_size: int | None, server_count: int) -> int:
     """Return the size for each of `server_count` servers that share this machine. It holds at least two runs."""
     limit = min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_list_cgroup_limits()])
-    default_size = min(int(_MEMORY_FRACTION * (limit / server_count - _BASE_SIZE)), MAX_RUN_MEMORY)
+    default_size = compute_default_run_memory(limit / server_count)
     return max(default_size if configured_size is None else configured_size, 2 * RUN_BLOCK_COUNT * SLOT_SIZE)
 
 

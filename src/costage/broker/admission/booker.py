@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from costage.broker.admission.calendars import Demand, Resource
-from costage.broker.admission.costs import CostModel
+from costage.broker.admission.costs import MAX_MOUNT_SPAN_RATE, CostModel
 from costage.broker.admission.decisions import Action, Decision
 from costage.broker.admission.overruns import compute_overrun_time
 from costage.broker.admission.proposer import Staging
@@ -22,6 +22,7 @@ from costage.broker.tape.quotas import RecallQuotas
 from costage.model.config import ClusterConfig
 from costage.model.errors import UnavailableError
 from costage.model.jobs import RATE_LIMIT_CODE, Job, JobPlan, Notice, NoticeKind
+from costage.model.shares import needs_mount
 from costage.model.units import format_rate
 
 _STOP_LATENCY = 3.0
@@ -180,9 +181,14 @@ class Booker:
         self.lifecycle.add_notices(self.timeline.now, booking.job.job_id, [notice])
 
     def limit_rate(self, booking: Booking, proposal: Proposal) -> None:
-        """Lower the job's rate, with a notice, if its workers would starve on the disks of `proposal`."""
-        if (rate := self.costs.compute_deliverable_rate(proposal)) < booking.job.rate:
-            text = f"at its command's measured cost, the disks give each worker at most {format_rate(rate)}"
+        """Lower the job's rate, with a notice, if its mounts or the disks of `proposal` cannot deliver it."""
+        spec = booking.job.spec
+        rate, cause = self.costs.compute_deliverable_rate(proposal), "at its command's measured cost, the disks give"
+        if spec.read_fraction and needs_mount(spec.command) and spec.read_fraction * MAX_MOUNT_SPAN_RATE < rate:
+            rate = spec.read_fraction * MAX_MOUNT_SPAN_RATE
+            cause = f"at a read fraction of {spec.read_fraction:g}, the mount gives"
+        if rate < booking.job.rate:
+            text = f"{cause} each worker at most {format_rate(rate)}"
             notice = Notice(NoticeKind.RATE_REDUCED, RATE_LIMIT_CODE, text, rate)
             self.lifecycle.add_notices(self.timeline.now, booking.job.job_id, [notice])
             self.lifecycle.table.commit_plan(booking, replace(booking.plan, rate=rate))

@@ -13,8 +13,8 @@ _TOLERANCE = 1e-2
 
 
 class Resource(NamedTuple):
-    kind: Literal[WaitCause.SLOTS, WaitCause.BANDWIDTH, WaitCause.DISK_TIME, WaitCause.LINK]
-    """Disk time is counted in busy disks."""
+    kind: Literal[WaitCause.SLOTS, WaitCause.BANDWIDTH, WaitCause.DISK_TIME, WaitCause.SCAN_RATE, WaitCause.LINK]
+    """Disk time is counted in busy disks, and the scan rate in the bytes a second that sparse readers span."""
     site: str
     destination: str = ""
     """For a link, the site that receives from `site`."""
@@ -120,6 +120,7 @@ def describe_resource(resource: Resource, amount: float) -> str:
     unit = {
         WaitCause.SLOTS: f"slots at {resource.site}",
         WaitCause.BANDWIDTH: f"of server bandwidth at {resource.site}",
+        WaitCause.SCAN_RATE: f"of scanned span at {resource.site}",
         WaitCause.DISK_TIME: f"disks' time at {resource.site}",
         WaitCause.LINK: f"on the link from {resource.site} to {resource.destination}",
     }[resource.kind]

@@ -11,16 +11,26 @@ from costage.broker.context import BrokerContext
 from costage.broker.jobs.reasons import WaitCause
 from costage.model.records import Server
 from costage.model.state import Change
-from costage.model.striping.geometry import Layout
+from costage.model.striping.geometry import BLOCK_SIZE, Layout
 from costage.protocol.service_api import AgentReport
 
+SPARSE_FACTOR = 1.5
+"""A reader counts as a scan if a byte costs the disks this many times that of a sequential one."""
 _UNCONFIGURED_LINK_RATE = 1e13
 _MAX_WRITE_FRACTION = 0.25
 _MIN_HEALTHY_DISK_RATE = 175e6
 """That of the block servers' reference disk. A lower measurement may be temporary, so it refuses no job."""
 _RUN_MEMORY = 1e9
+_MIN_SCAN_FRACTION, _MAX_SCAN_FRACTION, _SCAN_FRACTION_PER_BYTE = 0.35, 0.7, 0.003 / BLOCK_SIZE
+"""The part of a disk's rate at which scans stay on rate beside a slow disk or a lost host, by its buffers' size."""
 OBSERVATION_LIFETIME = 5.0
-"""Rates are observed only under a backlog. Without a new observation, the forecast returns to the ceiling."""
+"""Rates are observed only under a backlog. Without a new observation, a server's forecast returns to its ceiling."""
+LINK_RECOVERY_TIME = 60.0
+_PROBE_FACTOR = 2.0
+"""For `LINK_RECOVERY_TIME` after a backlog, a link is booked at this many times what it has carried since.
+
+Its traffic so probes it. If it is still congested, readers get over half of their rate, and none starves.
+"""
 
 
 def compute_steered_rate(layout: Layout, server_rates: Mapping[str, float]) -> float:
@@ -47,9 +57,12 @@ class CapacityForecast:
         self._layout_rates: dict[int, tuple[dict[str, float], float]] = {}
         self._holds: dict[str | Resource, tuple[float, float]] = {}
         """By link, the end and the length of the time for which its latest observation stays valid."""
+        self._carried_rates: dict[Resource, float] = {}
+        """By link, its highest load since its latest backlog."""
         self.disk_rates: dict[str, float] = {}
         """By site with hard disks, their median streaming rate."""
-        self._disk_counts: dict[str, tuple[int, int]] = {}
+        self._scan_fractions: dict[str, float] = {}
+        self._disk_counts: dict[str, tuple[int, int, int]] = {}
         self.version = 0
         """Changes with the servers and layouts."""
         context.state.observers.append(self._observe_change)
@@ -66,8 +79,15 @@ class CapacityForecast:
                 self._record_rate(now, server.name, server.observed_rate)
         if disk_rates := [server.disk_rate for server in report.servers if server.disk_rate]:
             self.disk_rates[report.site] = statistics.median(disk_rates)
+        if sizes := [server.run_memory for server in report.servers if server.disk_rate and server.run_memory]:
+            fraction = _MIN_SCAN_FRACTION + _SCAN_FRACTION_PER_BYTE * statistics.median(sizes)
+            self._scan_fractions[report.site] = min(fraction, _MAX_SCAN_FRACTION)
+        for destination, rate in report.link_loads.items():
+            link = Resource(WaitCause.LINK, report.site, destination)
+            self._carried_rates[link] = max(self._carried_rates.get(link, 0), rate)
         for destination, rate in report.link_rates.items():
-            self._record_rate(now, Resource(WaitCause.LINK, report.site, destination), rate)
+            self._record_rate(now, link := Resource(WaitCause.LINK, report.site, destination), rate)
+            self._carried_rates[link] = 0
 
     def _record_rate(self, now: float, key: str | Resource, rate: float) -> None:
         self._observations[key] = ((self._get_observed_rate(now, key, rate) + rate) / 2, now)
@@ -76,6 +96,13 @@ class CapacityForecast:
         rate, observed_at = self._observations.get(key, (default, now))
         return rate if now < max(observed_at + OBSERVATION_LIFETIME, self._holds.get(key, (0, 0))[0]) else default
 
+    def _forecast_link_rate(self, now: float, link: Resource) -> float:
+        rate, observed_at = self._observations.get(link, (math.inf, now))
+        rate = max(rate, self._carried_rates.get(link, 0))
+        if self._get_observed_rate(now, link, math.inf) < math.inf:
+            return rate
+        return _PROBE_FACTOR * rate if now < observed_at + LINK_RECOVERY_TIME else math.inf
+
     def hold_observation(self, now: float, link: Resource) -> None:
         """A job has lost its rate on `link`, which will look idle without it. Each repetition doubles the hold."""
         end, duration = self._holds.get(link, (0.0, 0.0))
@@ -83,13 +110,13 @@ class CapacityForecast:
             duration = 2 * duration if now < end + 2 * duration else self._context.config.server_lost_timeout
             self._holds[link] = now + duration, duration
 
-    def _count_disks(self, site: str) -> tuple[int, int]:
-        """Return the reachable disks, and those that remain without the site's largest host."""
+    def _count_disks(self, site: str) -> tuple[int, int, int]:
+        """Return the reachable disks, those that remain without the site's largest host, and all."""
         if site not in self._disk_counts:
             servers = self._context.servers
             names = {name for layout in self._list_layouts(site) for name in layout.servers}
             host_counts = sorted(Counter(map(servers.hosts.get, names)).values())
-            self._disk_counts[site] = len(names - servers.unavailable), sum(host_counts[:-1] or host_counts)
+            self._disk_counts[site] = len(names - servers.unavailable), sum(host_counts[:-1] or host_counts), len(names)
         return self._disk_counts[site]
 
     def count_working_disks(self, site: str) -> int:
@@ -97,7 +124,7 @@ class CapacityForecast:
 
     def has_disk_outage(self, site: str) -> bool:
         """Return whether more disks are unreachable than the reserve for a host's failure covers."""
-        reachable_count, planned_count = self._count_disks(site)
+        reachable_count, planned_count, _ = self._count_disks(site)
         return reachable_count < planned_count
 
     def forecast_disk_count(self, site: str) -> float:
@@ -106,12 +133,23 @@ class CapacityForecast:
         write_count = min(report.writing_disk_count if report else 0, _MAX_WRITE_FRACTION * count)
         return count - max(self._context.config.headroom * count, write_count)
 
-    def get_streaming_ceiling(self, site: str, dataset_size: int) -> float:
-        """Return the rate that the site's hard disks give sequential readers, unless its memory holds the dataset."""
+    def _count_scan_disks(self, site: str) -> float:
+        if site not in self._scan_fractions:
+            return math.inf
+        return self._count_disks(site)[2] * self._scan_fractions[site]
+
+    def forecast_scan_rate(self, site: str) -> float:
+        return self._count_scan_disks(site) * self.disk_rates.get(site, 1)
+
+    def get_streaming_ceiling(self, site: str, dataset_size: int, read_fraction: float | None) -> float:
+        """Return the rate that the site's hard disks give readers, unless its memory holds the dataset."""
         disk_count = self._count_disks(site)[1]
         if site not in self.disk_rates or dataset_size <= disk_count * _RUN_MEMORY:
             return math.inf
-        return (1 - self._context.config.headroom) * disk_count * max(self.disk_rates[site], _MIN_HEALTHY_DISK_RATE)
+        usable_count, fraction = (1 - self._context.config.headroom) * disk_count, read_fraction or 1
+        if fraction * SPARSE_FACTOR < 1:
+            usable_count = min(usable_count, self._count_scan_disks(site))
+        return usable_count * max(self.disk_rates[site], _MIN_HEALTHY_DISK_RATE) * fraction
 
     def get_disk_rate(self, site: str) -> float:
         """Flash, and a hard disk that is not yet measured, count at the server's configured rate."""
@@ -164,9 +202,9 @@ class CapacityForecast:
             if resource.kind is WaitCause.BANDWIDTH:
                 rate = sum(self._forecast_layout_rate(now, layout) for layout in self._list_layouts(resource.site))
             else:
-                rate = self._get_observed_rate(now, resource, float("inf"))
+                rate = self._forecast_link_rate(now, resource)
             capacities[resource] = min(ceiling, (1 - self._context.config.headroom) * rate)
-        sites = self._context.config.sites
-        return capacities | {
-            Resource(WaitCause.DISK_TIME, site.name): self.forecast_disk_count(site.name) for site in sites
-        }
+        for site in self._context.config.sites:
+            capacities[Resource(WaitCause.DISK_TIME, site.name)] = self.forecast_disk_count(site.name)
+            capacities[Resource(WaitCause.SCAN_RATE, site.name)] = self.forecast_scan_rate(site.name)
+        return capacities

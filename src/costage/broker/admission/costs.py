@@ -10,13 +10,14 @@ import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from costage.broker.admission.calendars import Resource
-from costage.broker.admission.capacity import CapacityForecast
+from costage.broker.admission.capacity import SPARSE_FACTOR, CapacityForecast
 from costage.broker.cache.replica_index import Floats
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, Proposal
 from costage.broker.jobs.reasons import WaitCause
 from costage.model.jobs import Job, JobKind
 from costage.model.records import MeasuredCost
+from costage.model.shares import needs_mount
 
 _MIN_AVERAGING_TIME, _MAX_AVERAGING_TIME = 1.75, 8.0
 """From the first reported read. Early samples decay fast, because workers then also fill their read-ahead."""
@@ -24,6 +25,8 @@ _RISE_WEIGHT, _FALL_WEIGHT = 1.5, 0.5
 """The weight, in the mean of similar jobs, of one that runs for its whole time limit."""
 _UNMEASURED_FACTOR = 4.0
 """That of a scan of a quarter of each file. A job that has just started is booked at no less, which staggers starts."""
+MAX_MOUNT_SPAN_RATE, _MAX_REMOTE_SPAN_RATE = 500e6, 250e6
+"""What one worker's mount fetches in a second, gaps included, from its own site and over a link."""
 _MAX_HISTORY_LENGTH = 20_000
 _SAVED_TOLERANCE = 0.1
 """A cost is committed again once it has changed by this fraction."""
@@ -77,21 +80,36 @@ class CostModel:
         return site in self._forecast.disk_rates
 
     def get_streaming_ceiling(self, job: Job, site: str) -> float:
-        return self._forecast.get_streaming_ceiling(site, job.total_size)
+        return self._forecast.get_streaming_ceiling(site, job.total_size, job.spec.read_fraction)
 
     def get_measured_cost(self, job: Job) -> ReadCost | None:
         return self._costs.get(_get_job_key(job.job_id))
 
+    def get_known_cost(self, job: Job) -> ReadCost | None:
+        """A scan costs the disks its whole span, and on the mount the link too."""
+        if (cost := self.get_measured_cost(job)) or not (fraction := job.spec.read_fraction):
+            return cost
+        return ReadCost(1 / fraction, 1 / fraction if needs_mount(job.spec.command) else 1)
+
     def get_cost(self, job: Job) -> ReadCost:
-        if cost := self.get_measured_cost(job):
+        if cost := self.get_known_cost(job):
             return cost
         costs = [self._costs[key] for key in _list_keys(job) if key in self._costs] or [ReadCost()]
         # Booking too much delays a start until the first measurement, but booking too little starves a job.
         return ReadCost(*map(max, zip(*costs[:2], strict=True)))
 
+    def may_be_sparse(self, job: Job, site: str) -> bool:
+        is_unknown = self.has_hard_disks(site) and not self.get_known_cost(job)
+        return is_unknown or self.get_cost(job).disk_factor > SPARSE_FACTOR
+
+    def needs_local_reads(self, job: Job) -> bool:
+        """Return whether the job is known to miss its rate over any link."""
+        cost = self.get_known_cost(job)
+        return bool(cost and cost.link_factor > SPARSE_FACTOR and cost.link_factor * job.rate > _MAX_REMOTE_SPAN_RATE)
+
     def get_link_allowance(self, job: Job) -> float:
         """Return the bytes that servers should reserve for each byte that the job reads."""
-        return max(self.get_cost(job).link_factor, 1 if self.get_measured_cost(job) else _UNMEASURED_FACTOR)
+        return max(self.get_cost(job).link_factor, 1 if self.get_known_cost(job) else _UNMEASURED_FACTOR)
 
     def measure_job(self, now: float, booking: Booking, read_size: int | None) -> None:
         """`read_size` is None for workers without a supervisor, which are taken to need all that they receive."""
@@ -163,6 +181,14 @@ class CostModel:
         get_disk_rate = self._forecast.get_disk_rate
         return {site: total_rate * use.size / total_size / get_disk_rate(site) for site, use in proposal.uses.items()}
 
+    def _count_usable_disks(self, job: Job, site: str) -> float:
+        forecast = self._forecast
+        if self.has_hard_disks(site) and self.may_be_sparse(job, site):
+            return min(
+                forecast.forecast_disk_count(site), forecast.forecast_scan_rate(site) / forecast.disk_rates[site]
+            )
+        return forecast.forecast_disk_count(site)
+
     def compute_deliverable_rate(self, proposal: Proposal) -> float:
         """Return a lower rate if the job exceeds all disks, and its command has starved or would get under half."""
         job = proposal.job
@@ -171,7 +197,7 @@ class CostModel:
         counts = self._compute_disk_counts(proposal, proposal.job_input.worker_count, job.rate)
         # The lower rate is permanent, and workers detect starvation against it, so an outage must not set it.
         fractions = (
-            self._forecast.forecast_disk_count(site) / count
+            self._count_usable_disks(job, site) / count
             for site, count in counts.items()
             if count and not self._forecast.has_disk_outage(site)
         )
@@ -212,10 +238,13 @@ class CostModel:
                     link = Resource(WaitCause.LINK, source, site)
                     link_rate = min(source_rate * self.get_cost(job).link_factor, forecast.get_ceilings()[link])
                     demand[link] = max(source_rate, link_rate)
-                if self.has_hard_disks(source) and not self.get_measured_cost(job):
+                if self.has_hard_disks(source) and not self.get_known_cost(job):
                     if run_time is None:
                         disk_count = self._compute_start_count(job, source, disk_count)
                     elif run_time < _MAX_AVERAGING_TIME:
                         disk_count *= max(_UNMEASURED_FACTOR / self.get_cost(job).disk_factor, 1)
                 demand[Resource(WaitCause.DISK_TIME, source)] = min(disk_count, forecast.forecast_disk_count(source))
+                if self.may_be_sparse(job, source) and (scan_rate := forecast.forecast_scan_rate(source)) < math.inf:
+                    span_rate = disk_count * forecast.get_disk_rate(source)
+                    demand[Resource(WaitCause.SCAN_RATE, source)] = min(span_rate, scan_rate)
         return demand

@@ -37,8 +37,6 @@ _MAX_LOCAL_WAIT_FRACTION = 0.5
 """Of a job's time limit."""
 _MAX_LOCAL_FRACTION = 0.9
 """A job that needs more of its site's cache reads the rest remotely."""
-_MAX_REMOTE_DISK_FACTOR = 1.5
-"""Sparser readers often miss their rate over a link."""
 _MAX_ROUND_TRIP_FRACTION = 0.02 / 12
 """A remote start takes about 12 round trips, which may be 2% of the run time."""
 _FILL_LATENCY = 3.0
@@ -141,15 +139,12 @@ class Decider:
         return Decision(Action.START, Staging(proposal), reason, demand, now, now)
 
     def _may_wait_for_local_space(self, job: Job, site: str, size: float) -> bool:
-        """A job that would miss its rate over a link waits for a bounded time, while other jobs are running."""
+        """A job that may miss its rate over a link waits while others run, and without a timeout if it would."""
         now, space, claim = self.timeline.now, self.space, self.space.claims.get(site)
-        if space.is_idle or (claim and now > claim.claimed_at + _MAX_LOCAL_WAIT_FRACTION * job.time_limit):
+        is_overdue = claim and now > claim.claimed_at + _MAX_LOCAL_WAIT_FRACTION * job.time_limit
+        if space.is_idle or (is_overdue and not self.costs.needs_local_reads(job)):
             return False
         return size < _MAX_LOCAL_FRACTION * space.get_input_capacity(site) and space.cache.is_site_writable(now, site)
-
-    def _may_be_sparse(self, job: Job, site: str) -> bool:
-        is_unknown = self.costs.has_hard_disks(site) and not self.costs.get_measured_cost(job)
-        return is_unknown or self.costs.get_cost(job).disk_factor > _MAX_REMOTE_DISK_FACTOR
 
     def _has_avoidable_remote_reads(self, proposal: Proposal) -> bool:
         """A sparse reader needs all files locally, and a short job each worker's first file."""
@@ -157,7 +152,7 @@ class Decider:
         is_remote, is_first = proposal.sources != self.index.site_bits[site], ~job_input.is_read_later
         if (
             is_remote.any()
-            and self._may_be_sparse(job, site)
+            and self.costs.may_be_sparse(job, site)
             and self._may_wait_for_local_space(job, site, job.total_size)
         ):
             return True
@@ -298,7 +293,7 @@ class Decider:
         """A ready task on a busy link would limit the width of the whole job, and a sparse one may miss its rate."""
         job = window.job
         if resource.kind is WaitCause.LINK:
-            is_sparse = self._may_be_sparse(job, window.site)
+            is_sparse = self.costs.may_be_sparse(job, window.site)
             if is_sparse and self._may_wait_for_local_space(job, window.site, 2 * job.total_size / count_tasks(job)):
                 return 0
             if must_be_free:
@@ -310,7 +305,9 @@ class Decider:
         job = ready.job
 
         def find_obstacle(width: int) -> WaitReason | None:
-            return self._find_start_obstacle(ready, self.costs.compute_demand(ready, width), get_start_duration(job))
+            run_time = self.timeline.now - booking.started_at if booking and booking.started_at else None
+            demand = self.costs.compute_demand(ready, width, run_time=run_time)
+            return self._find_start_obstacle(ready, demand, get_start_duration(job))
 
         booking, ready_count = self.table.bookings.get(job.job_id), ready.job_input.count_readers(ready.sources > 0)
         max_width = min(booking.get_max_width(self.timeline.now) if booking else job.worker_count, ready_count)
@@ -330,7 +327,8 @@ class Decider:
         is_unreachable = (index.sealed[job_input.file_ids] > 0) & (index.get_reachable(job_input.file_ids) == 0)
         is_eligible = is_needed & ~is_unreachable & (~is_cold | may_recall | job_input.is_secondary & (not obstacle))
         get_capacity: Callable[[Resource], float] = partial(self._get_task_capacity, window, True)
-        # A task that may be running keeps its source.
+        window = self.proposer.move_reads(window, partial(self.timeline.get_free_amount, job.job_id))
+        # A task that may be running stays in the window.
         is_running = (booking := self.table.bookings.get(job.job_id)) and booking.widths and booking.held_worker_count
         window = self.proposer.trim_window(
             now, window, is_needed, self.timeline.capacities.__getitem__ if is_running else get_capacity

@@ -98,13 +98,15 @@ class FeasibilityCheck:
         """Return the job's plan in an idle cluster, for each site that could run it."""
         return [build_proposal(self._index, job_input, *item) for item in self._find_sources(job_input).items()]
 
-    def _get_source_ceiling(self, source: str, site: str, dataset_size: int) -> float:
+    def _get_source_ceiling(self, source: str, site: str, dataset_size: int, read_fraction: float | None) -> float:
         network_rate = get_source_capacity(self._forecast.get_ceilings().__getitem__, source, site)
-        return min(network_rate, self._forecast.get_streaming_ceiling(source, dataset_size))
+        return min(network_rate, self._forecast.get_streaming_ceiling(source, dataset_size, read_fraction))
 
     def _place_in_empty_cache(self, job_input: JobInput, site: str) -> Proposal | None:
+        job = job_input.job
+
         def get_reader_limit(source: str) -> float:
-            return self._get_source_ceiling(source, site, job_input.job.total_size) / job_input.job.rate
+            return self._get_source_ceiling(source, site, job.total_size, job.spec.read_fraction) / job.rate
 
         sizes = {name: self._space.get_input_capacity(name) for name in self._index.site_bits}
         attempts = [{name: math.inf if size and name == site else 0 for name, size in sizes.items()}]
@@ -133,9 +135,12 @@ class FeasibilityCheck:
             cache.compute_demand(site, Contents(job_input.content_ids[selection], job_input.sizes[selection]))
         )
 
-    def get_total_rate(self, site: str, total_size: int) -> float:
+    def get_total_rate(self, site: str, total_size: int, read_fraction: float | None) -> float:
         """Return a total rate with which a job is feasible at `site`, if any rate is."""
-        rates = {source: self._get_source_ceiling(source, site, total_size) for source in self._index.site_bits}
+        rates = {
+            source: self._get_source_ceiling(source, site, total_size, read_fraction)
+            for source in self._index.site_bits
+        }
         if rates[site] and total_size <= self._space.cache.estimate_capacity(site):
             return rates[site]
         return min(filter(None, rates.values()), default=math.inf)
@@ -180,7 +185,7 @@ class FeasibilityCheck:
         sources = sites if is_stage else list(self._index.site_bits)
         sizes = {name: self._space.get_input_capacity(name) for name in sources}
         size_text = ", ".join(f"{format_size(max(size, 0))} at {name}" for name, size in sizes.items())
-        rates = {name: self._get_source_ceiling(name, site, job.total_size) for name in sources}
+        rates = {name: self._get_source_ceiling(name, site, job.total_size, job.spec.read_fraction) for name in sources}
         rate_text = ", ".join(f"{format_rate(rate)} from {name}" for name, rate in rates.items())
         required_rate = _count_required_workers(job_input) * job.rate
         total_rate = format_rate(required_rate)

@@ -88,6 +88,26 @@ class Proposer:
                     return Staging(proposal, allowance)
         return None
 
+    def move_reads(self, window: Proposal, get_capacity: Callable[[Resource], float]) -> Proposal:
+        """Move a task job's remote files to local copies, and those behind an overloaded link to any other copy."""
+        index, job, job_input, site = self._index, window.job, window.job_input, window.site
+        if window.is_local:
+            return window
+        reachable, sources = index.get_reachable(job_input.file_ids), window.sources.copy()
+
+        def can_serve(source: str, is_read: Booleans) -> bool:
+            reader_count = min(job_input.count_readers(is_read), job.worker_count)
+            return reader_count <= self._count_readers(job, site, get_capacity, source)
+
+        for source in sorted(window.uses.keys() - {site}):
+            is_overloaded = not can_serve(source, sources == index.site_bits[source])
+            for target in [site, *(index.list_sites(reachable) if is_overloaded else ())]:
+                bit = index.site_bits[target]
+                is_moved = (sources == index.site_bits[source]) & (reachable & bit > 0)
+                if target != source and can_serve(target, is_moved | (sources == bit)):
+                    sources[is_moved] = bit
+        return window if (sources == window.sources).all() else build_proposal(index, job_input, site, sources)
+
     def trim_window(
         self, now: float, window: Proposal, is_needed: Booleans, get_capacity: Callable[[Resource], float]
     ) -> Proposal:

@@ -36,7 +36,7 @@ _IDLE_TIMEOUT = 120.0
 """A job that finds no space in an idle cluster for this long never will. Eviction has scanned all files by then."""
 _LOADING_COST = 7.0
 _CHANGE_COST = 0.08
-_START_WAITS = (WaitCause.SLOTS, WaitCause.BANDWIDTH, WaitCause.DISK_TIME, WaitCause.LINK)
+_START_WAITS = (WaitCause.SLOTS, WaitCause.BANDWIDTH, WaitCause.DISK_TIME, WaitCause.SCAN_RATE, WaitCause.LINK)
 
 
 def _estimate_work(job: Job) -> float:

@@ -211,7 +211,9 @@ class Replanner:
         now, congested_since = timeline.now, {}
         link_rates: defaultdict[Resource, dict[int, float]] = defaultdict(dict)
         for job_id, booking in self._lifecycle.table.bookings.items():
-            if booking.started_at is not None and not self._lifecycle.is_stopping(booking):
+            # A task job narrows instead, and loses only the tasks that starve.
+            has_fixed_width = not booking.job.spec.files_per_task
+            if booking.started_at is not None and has_fixed_width and not self._lifecycle.is_stopping(booking):
                 for source, rate in booking.plan.source_rates.items():
                     if source != booking.plan.site:
                         link_rates[Resource(WaitCause.LINK, source, booking.plan.site)][job_id] = rate

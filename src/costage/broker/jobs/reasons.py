@@ -16,6 +16,7 @@ class WaitCause(enum.StrEnum):
     SLOTS = "slots"
     BANDWIDTH = "bandwidth"
     DISK_TIME = "disk_time"
+    SCAN_RATE = "scan_rate"
     LINK = "link"
     CACHE = "cache"
     OUTPUT_SPACE = "output_space"

@@ -79,7 +79,7 @@ _LONG_BURST_WINDOW = 3.0
 
 
 class Previewer(Protocol):
-    def get_total_rate(self, site: str, total_size: int) -> float: ...
+    def get_total_rate(self, site: str, total_size: int, read_fraction: float | None) -> float: ...
 
     def check_job(self, job_input: JobInput) -> None:
         """Raise JobRefusedError if the job can never run."""

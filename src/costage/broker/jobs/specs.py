@@ -41,6 +41,8 @@ def validate_spec(spec: JobSpec) -> None:
     ):
         if value is not None and not 1e-3 <= value <= limit:
             raise UsageError(f"invalid {name} {value:g}: expected a positive number of at most {limit:g}")
+    if spec.read_fraction is not None and not 1e-3 <= spec.read_fraction <= 1:
+        raise UsageError(f"invalid read fraction {spec.read_fraction:g}: expected a number from 0.001 to 1")
     if spec.files_per_task and (spec.process_count or spec.kind is not JobKind.COMPUTE):
         raise UsageError("--files-per-task needs a command, and one process a worker: omit --processes")
     for name, text in (("name", spec.name), ("label", spec.label)):
@@ -105,14 +107,16 @@ def build_job(now: float, context: BrokerContext, identity: Identity, request: S
     )
 
 
-def assign_files(config: ClusterConfig, job: Job, files: JobFiles, get_total_rate: Callable[[str, int], float]) -> Job:
-    """`get_total_rate` gives a rate that is feasible for a site and a dataset size."""
+def assign_files(
+    config: ClusterConfig, job: Job, files: JobFiles, get_total_rate: Callable[[str, int, float | None], float]
+) -> Job:
+    """`get_total_rate` gives a rate that is feasible for a site, a dataset size and a read fraction."""
     spec, rows = job.spec, files.columns.rows
     largest_site = max(
         (item for item in config.sites if job.site in (item.name, ANY_SITE)), key=lambda item: item.slots
     )
     file_count, total_size = len(rows) - files.secondary_count, sum(rows["size"].tolist())
-    total_rate = get_total_rate(largest_site.name, total_size)
+    total_rate = get_total_rate(largest_site.name, total_size, spec.read_fraction)
     slot_count = largest_site.slots // job.slots_per_worker if spec.kind is JobKind.COMPUTE else math.inf
     default_count = int(min(DEFAULT_WORKER_COUNT, file_count, slot_count, total_rate / (spec.rate or DEFAULT_RATE)))
     worker_count = spec.worker_count or max(default_count, spec.process_count or 1)

@@ -68,6 +68,7 @@ class DeputyTable:
             jobs=own.jobs,
             leased=own.leased,
             link_rates=own.link_rates,
+            link_loads=own.link_loads,
             usable_cpu_count=own.usable_cpu_count,
             host_memory_size=own.host_memory_size,
             compute_error=own.compute_error,

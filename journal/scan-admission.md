@@ -1,0 +1,22 @@
+# Booking the span of scans
+
+**Problem.** Admission booked disk time up to 72% of a site, whatever its buffers. With 40 buffers a disk it admitted 12 scans that waited 65 to 70%.
+The block servers' model sustains 80, 100 and 120 MB/s of span a disk with 46, 71 and 133 buffers, beside a slow disk or a lost host.
+
+The simulator does not model a scan's waits, so each row counts exposures instead: scans that spent over a tenth of their time at a site more than
+five points above that limit, and mounted scans that read anything remotely. `benchmarks.simulation --scale one-machine`, seeds 1 to 12, 156 scans.
+A mean makespan has a standard error of 10 to 25 s. Rows 1 to 3 used an earlier, similar limit (buffers over 0.8 s), both to book and to count.
+
+| Policy | Mean makespan | Above the limit | Remote on the mount |
+| --- | --- | --- | --- |
+| Lower the capacity of disk time for all jobs | 351 s | 10 | 13 |
+| The same, and no possible scan reads remotely while other jobs run | 383 s | 9 | 8 |
+| The same, and a job with tasks starts as if it read 10% | 397 s | 6 | 9 |
+| **A second resource, `scan_rate`, for jobs that may be sparse** | **354 s** | **2** | 16 |
+| The same, and no mounted job reads remotely while others run | 393 s | 1 | 9 |
+
+- The second resource leaves sequential jobs their whole disk time, which limits the first user's small sites.
+- **"Always run scans beside their data" was a wrong guess as a default.** An unmeasured job may be a scan, so half of the jobs that then wait are sequential.
+  It cost 9 to 11% of the makespan and saved 2 to 3% of the bytes. Most remaining remote scans have datasets of 9 to 11 GB for a cache of 12 GB.
+  So the wait for local space stays bounded, except for a job that is known to exceed a remote mount's 250 MB/s of span.
+- A slow start for unmeasured task jobs gained nothing that the noise does not cover.
