@@ -24,6 +24,7 @@ from costage.protocol.job_api import GetJob
 from costage.protocol.mover_api import MoverReport
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest
 from costage.protocol.service_api import REPORT_INTERVAL
+from costage.store.archive_searches import SLICE_NAME_COUNT, SearchPendingError
 from costage.store.follower import StateFollower
 from costage.store.log_writer import MAX_DELTA_SIZE, LogWriter
 
@@ -34,6 +35,10 @@ TICK_CPU_TIME = 0.02
 """After this time a tick starts no further step. One step can take as long again."""
 SLICE_INTERVAL = 0.01
 """The time for requests between two slices of one planning round."""
+SEARCH_INTERVAL = 0.001
+"""The same between two slices of a search for a dataset's files."""
+MAX_SEARCHED_NAME_COUNT = 4 * SLICE_NAME_COUNT
+"""In one request or tick."""
 IDLE_COMMIT_INTERVAL = 10.0
 """An empty delta this often advances the followers' `state.time`."""
 MAX_POLL_TIMEOUT = 60.0
@@ -61,6 +66,7 @@ class CoreRunner:
         self, core: BrokerCore, follower: StateFollower, writer: LogWriter, get_time: Callable[[], float]
     ) -> None:
         self.core = core
+        core.context.namespace.archive_searches.max_name_count = MAX_SEARCHED_NAME_COUNT
         self.follower = follower
         self.get_time = get_time
         self.wait_for_labels: Callable[[BrokerRequest[Any]], Awaitable[None]] = lambda request: asyncio.sleep(0)
@@ -127,6 +133,11 @@ class CoreRunner:
                 raise UnavailableError("the broker is searching the block servers for outputs that its state lacks")
             try:
                 reply = self._call_core(identity, request)
+            except SearchPendingError as error:
+                while not error.search.is_finished and self.is_active:
+                    await asyncio.sleep(SEARCH_INTERVAL)
+                    error.search.run_slice()
+                continue
             except CostageError:
                 # An error such as PathExistsError may rest on an uncommitted change too.
                 await self.wait_for_commit()

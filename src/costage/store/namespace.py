@@ -38,6 +38,7 @@ from costage.protocol.user_api import (
     build_incomplete_error,
     describe_lost_output,
 )
+from costage.store.archive_searches import ArchiveSearches, Step
 from costage.store.catalog import Catalog, FinishedJob
 from costage.store.file_columns import FileColumns, build_columns
 from costage.store.job_outputs import JobOutputs
@@ -45,7 +46,7 @@ from costage.store.pending_names import PendingNames
 
 MAX_DATASET_FILE_COUNT = 100_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
-"""Bounds the time for which one dataset's resolution blocks the broker."""
+"""Bounds the time of one dataset's resolution. Only its search of outputs blocks the broker."""
 MAX_SEARCHED_FILE_COUNT = 100_000
 """Bounds the time for which one page of a listing with a `file_pattern` blocks an agent to about 50 ms."""
 MAX_UNFINISHED_RESULT_COUNT = 32
@@ -81,6 +82,17 @@ def _can_stat_all(identity: Identity, paths: Sequence[str]) -> bool:
     """Return whether the scopes cover everything below the archive's `paths`, and not only some descendants."""
     roots = [posixpath.commonpath(paths)], paths
     return any(all(identity.can_stat(f"{root}/\x01") for root in group) for group in roots)
+
+
+def _may_select_outputs(pattern: str) -> bool:
+    return may_select_path("/".join(pattern.split("/")[:2]), OUTPUT_ROOT)
+
+
+def _check_dataset_limits(pattern: str, file_count: int, scanned_count: int) -> None:
+    if file_count > MAX_DATASET_FILE_COUNT:
+        raise QuotaExceededError(f"{pattern}: a dataset may have at most {MAX_DATASET_FILE_COUNT} files")
+    if scanned_count > MAX_SCANNED_ENTRY_COUNT:
+        raise QuotaExceededError(f"{pattern}: a dataset may search at most {MAX_SCANNED_ENTRY_COUNT} names")
 
 
 def _convert_to_info(file: File) -> FileInfo:
@@ -121,6 +133,7 @@ class Namespace:
         self._output_sizes: Counter[str] | None = None
         self._output_counts: Counter[str] = Counter()
         """Valid only together with `_output_sizes`."""
+        self.archive_searches = ArchiveSearches()
         self._job_outputs = JobOutputs(state, self.find_job, self.iterate_outputs)
         self.pending_names = PendingNames(state, self.get_output, self.get_files, self.is_directory)
         state.observers.append(self._observe_change)
@@ -375,15 +388,27 @@ class Namespace:
         return Listing(entries, bool(searched_path), searched_path)
 
     def resolve_dataset(
-        self, specifications: Iterable[str], identity: Identity | None = None, *, allow_incomplete: bool = False
+        self,
+        specifications: Iterable[str],
+        identity: Identity | None = None,
+        *,
+        allow_incomplete: bool = False,
+        may_pause: bool = False,
     ) -> list[FileInfo]:
         """Return the distinct files of some directories, files, globs and dataset names, in path order.
 
         No error names a file that is hidden from `identity`. Such outputs never match; archive files are refused.
+        With `may_pause`, a long search raises SearchPendingError. Only a few of these can be open at once.
         """
         files: dict[str, File] = {}
         scanned_count = 0
         patterns = dict.fromkeys(self._expand_names(specifications, identity))
+        # While the catalog is loading, a kept search may be outdated.
+        version = object() if SegmentKind.FILES in self.get_stale_kinds() else self.catalog.segments
+        archive_patterns = tuple(itertools.filterfalse(_may_select_outputs, patterns))
+        archive_search = self.archive_searches.get_result(
+            version, archive_patterns, self._iterate_archive_steps, may_pause
+        )
         for pattern in patterns:
             root, denial = posixpath.dirname(_WILDCARD.split(pattern + "/")[0]), None
             if identity and is_output_path(pattern):
@@ -392,10 +417,10 @@ class Namespace:
                 denial = AccessDeniedError(
                     f"{pattern}: access denied to {identity.user}: the token's scopes do not cover it"
                 )
-            if may_select_path("/".join(pattern.split("/")[:2]), OUTPUT_ROOT):
+            if has_outputs := _may_select_outputs(pattern):
                 self.pending_names.check_tree(root, functools.partial(may_select_path, pattern))
             matched_paths, searched_directories = [], []
-            for file in self._match_pattern(pattern):
+            for file in self._match_pattern(pattern) if has_outputs else archive_search.iterate_matches(pattern):
                 scanned_count += 1
                 if isinstance(file, str):
                     if is_output_path(file) and not allow_incomplete and (not identity or identity.can_stat(file)):
@@ -412,10 +437,7 @@ class Namespace:
                         self._require_finished_job(file, pattern, identity)
                     files[file.path] = file
                     matched_paths.append(file.path)
-                if len(files) > MAX_DATASET_FILE_COUNT:
-                    raise QuotaExceededError(f"{pattern}: a dataset may have at most {MAX_DATASET_FILE_COUNT} files")
-                if scanned_count > MAX_SCANNED_ENTRY_COUNT:
-                    raise QuotaExceededError(f"{pattern}: a dataset may search at most {MAX_SCANNED_ENTRY_COUNT} names")
+                _check_dataset_limits(pattern, len(files), scanned_count)
             for directory in searched_directories:
                 self._check_searched_directory(directory, pattern, identity)
             for search in () if allow_incomplete else list_job_searches(pattern, matched_paths):
@@ -455,7 +477,7 @@ class Namespace:
                 file_ids = self.catalog.scan_file_ids(*_get_range(paths[0]), MAX_DATASET_FILE_COUNT + 1)
         if 0 < len(paths) <= len(file_ids) <= MAX_DATASET_FILE_COUNT and _can_stat_all(identity, paths):
             return self.get_columns(file_ids)
-        return build_columns(self.resolve_dataset(paths, identity, allow_incomplete=allow_incomplete))
+        return build_columns(self.resolve_dataset(paths, identity, allow_incomplete=allow_incomplete, may_pause=True))
 
     def _expand_names(self, specifications: Iterable[str], identity: Identity | None) -> Iterator[str]:
         for specification in specifications:
@@ -467,6 +489,16 @@ class Namespace:
                 yield from map(normalize_path, dataset.paths)
             else:
                 raise PathNotFoundError(f"{specification!r} is neither a dataset name nor an absolute path")
+
+    def _iterate_archive_steps(self, patterns: tuple[str, ...]) -> Iterator[Step]:
+        file_ids, scanned_count = set(), 0
+        for pattern in patterns:
+            yield pattern, None
+            for match in self._match_pattern(pattern):
+                if file := match if isinstance(match, FileInfo) else None:
+                    file_ids.add(file.file_id)
+                yield pattern, file
+                _check_dataset_limits(pattern, len(file_ids), scanned_count := scanned_count + 1)
 
     def _match_pattern(self, pattern: str) -> Iterator[File | str | None]:
         """Iterate over the matching files and the searched directories, with a None for each other searched name."""

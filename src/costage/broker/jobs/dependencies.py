@@ -9,6 +9,7 @@ from costage.broker.jobs.reasons import Reason, WaitCause, WaitReason
 from costage.model.errors import CostageError, JobRefusedError, UnavailableError
 from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.state import Change
+from costage.store.archive_searches import SearchPendingError
 
 _BATCH_SIZE = 8
 """The jobs that one tick examines. Each may need the resolution of a dataset."""
@@ -53,6 +54,8 @@ class JobDependencies:
                 with isolate_job(context, self._lifecycle, now, job_id):
                     self._examine_job(now, jobs[job_id])
                 del self._due_ids[job_id]
+            except SearchPendingError:
+                pass  # It keeps its turn, so that few searches are open at once.
             except UnavailableError:
                 # A dataset that waits for a recovery search must not delay other jobs.
                 self._due_ids[job_id] = self._due_ids.pop(job_id)

@@ -345,7 +345,9 @@ class OutputNames:
         for path in dataset.paths:
             identity.require_stat(path)
         # Each submission resolves the name again, and checks then that its outputs are complete.
-        for file in self._context.namespace.resolve_dataset(dataset.paths, identity, allow_incomplete=True):
+        for file in self._context.namespace.resolve_dataset(
+            dataset.paths, identity, allow_incomplete=True, may_pause=True
+        ):
             identity.require_read(file.path)
         self._context.apply(dataset)
 

@@ -1,0 +1,60 @@
+"""A long search for a dataset's files pauses, and gives the result of an uninterrupted one."""
+
+import pytest
+
+from costage.model.errors import QuotaExceededError
+from costage.model.records import FileInfo
+from costage.store import namespace
+from costage.store.archive_searches import SearchPendingError
+
+GLOB = "/data/*/000[01]"
+
+
+@pytest.fixture
+def model(create_model):
+    model = create_model({"a": 10, "b": 10, "c": 10})
+    model.core.context.namespace.archive_searches.max_name_count = 4
+    return model
+
+
+def list_paths(model, job_id):
+    return [file.path for file in model.core.context.namespace.get_files(model.state.jobs[job_id].file_ids).values()]
+
+
+def submit_job(model, dataset, **fields):
+    for _ in range(10):
+        try:
+            return model.submit(dataset, **fields)
+        except SearchPendingError as error:
+            while not error.search.is_finished:
+                error.search.run_slice(4)
+    raise AssertionError("the search restarts for ever")
+
+
+def test_paused_submission_changes_nothing_and_continues_later(model):
+    with pytest.raises(SearchPendingError, match="4 names"):
+        model.submit(GLOB)
+    assert not model.state.jobs and not model.core.take_changes()
+    job_id = submit_job(model, GLOB, secondary=("/data/*/0009",))
+    expected = [f"/data/{name}/000{index}" for name in "abc" for index in (0, 1)]
+    assert list_paths(model, job_id) == expected + [f"/data/{name}/0009" for name in "abc"]
+
+
+def test_import_discards_a_kept_search(model):
+    submit_job(model, GLOB)
+    model.core.context.namespace.catalog.add_files([FileInfo(100, "/data/a2/0000", 1, 100, "adler32:00000001")])
+    assert "/data/a2/0000" in list_paths(model, submit_job(model, GLOB))
+
+
+def test_paused_search_keeps_the_limit_on_names(model, monkeypatch):
+    monkeypatch.setattr(namespace, "MAX_SCANNED_ENTRY_COUNT", 20)
+    with pytest.raises(QuotaExceededError, match="at most 20 names"):
+        submit_job(model, "/data/*/*1")
+
+
+def test_ticks_finish_the_searches_of_more_dependent_jobs_than_are_kept(model):
+    first_id = model.submit("/data/a")
+    patterns = [f"/data/*/*[1{letter}]" for letter in "abcdefghijklmnopqrst"]
+    job_ids = [submit_job(model, pattern, after=(str(first_id),), worker_count=1) for pattern in patterns]
+    model.advance_until(lambda: all(model.state.jobs[job_id].file_ids for job_id in job_ids))
+    assert all(list_paths(model, job_id) == [f"/data/{name}/0001" for name in "abc"] for job_id in job_ids)
