@@ -1,5 +1,6 @@
 """A full cache keeps working: no job waits for space that only a waiting job would release."""
 
+import itertools
 import random
 
 import pytest
@@ -157,3 +158,36 @@ def test_save_waits_for_a_job_that_is_about_to_end(pinning_model):
     model.outputs.save_output(model.state.job_plans[job_id], 5 * 10**8, lambda: saved_times.append(model.now))
     assert not model.wait_for_state(job_id, "completed").notices
     model.advance_until(lambda: saved_times, timeout=5)
+
+
+def test_files_of_a_blocked_job_move_to_another_site_instead_of_being_recalled_again(create_model):
+    model = create_model({"blocked": 35, "large": 60, "small": 1}, sites=TWO_CACHE_SITES, recall_window=1)
+    model.run_job("/data/blocked")
+    model.wait_for_state(model.submit("/data/small", worker_count=1, runtime=60), "running")
+    blocked_id = model.submit("/data/blocked", worker_count=20)
+    model.advance(1)
+    model.wait_for_state(model.submit("/data/large", kind=JobKind.STAGE, user="other"), "completed", timeout=30)
+    model.wait_for_state(blocked_id, "completed")
+    assert model.summarize_tape().amplification == 1
+
+
+def submit_alternating_jobs(model):
+    """Return jobs that read two datasets in turn, each of which takes most of the cache at east."""
+    model.wait_for_state(model.submit("/data/small", worker_count=20, runtime=20), "running")
+    return [
+        model.submit(f"/data/{name}", worker_count=20, runtime=6, user=f"user{index}")
+        for index, name in enumerate("ababab")
+    ]
+
+
+def test_jobs_on_one_dataset_run_in_sequence_while_space_is_scarce(create_model):
+    model = create_model({"a": 60, "b": 60, "small": 1}, tape=Tape(drives=1, rate=100e6))
+    views = [model.wait_for_state(job_id, "completed") for job_id in submit_alternating_jobs(model)]
+    datasets = [view.dataset for view in sorted(views, key=lambda view: view.started_at)]
+    assert len(list(itertools.groupby(datasets))) == 2
+
+
+def test_jobs_keep_their_order_while_space_is_ample(create_model):
+    model = create_model({"a": 30, "b": 30, "small": 1})
+    views = [model.wait_for_state(job_id, "completed") for job_id in submit_alternating_jobs(model)]
+    assert views == sorted(views, key=lambda view: view.started_at)

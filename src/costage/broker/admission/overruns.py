@@ -58,9 +58,9 @@ class OverrunRevoker:
                 if booking.started_at < context.started_at:
                     key, since = f"charged/{job_id}/{booking.plan.attempt}", context.started_at + booking.excused_time
                     booking.earlier_charged_time = context.timers.measure_duration(now, key, since) - (now - since)
-                self._lifecycle.fair_share.record_usage(
-                    now, job, runtime * booking.held_worker_count / job.worker_count
-                )
+                full_width_time = runtime * booking.held_worker_count / job.worker_count
+                booking.full_width_time += full_width_time * (not is_waiting)
+                self._lifecycle.fair_share.record_usage(now, job, full_width_time)
         for job_id in context.save_wait_times.keys() - self._bookings.keys():
             del context.save_wait_times[job_id]
 

@@ -2,13 +2,13 @@
 
 import itertools
 import math
-import random
 from collections import defaultdict
 
 import numpy as np
 
 from costage.broker.admission.deadlocks import DeadlockCheck
 from costage.broker.admission.read_model import FileGroup, PrefetchRequest, build_jobs, group_files
+from costage.broker.admission.read_planner import ReadPlanner
 from costage.broker.admission.space import USABLE_FRACTION, SpacePlanner
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.staging import Stager
@@ -17,7 +17,7 @@ from costage.broker.jobs.bookings import Proposal, SourceUse
 from costage.broker.storage.space import Integers
 from costage.broker.tape.queue import TapeQueue
 from costage.broker.tape.quotas import RecallQuotas
-from costage.broker.tape.read_plan import ReadModel, ReadPlanSearch
+from costage.broker.tape.read_plan import ModelSite, ReadModel
 from costage.model.jobs import Job, JobKind
 
 _FEED_INTERVAL = 0.25
@@ -33,11 +33,10 @@ _MAX_WAIT_FACTOR = 3
 """The plan may pass over the first job for this many of the times that a cartridge may wait."""
 _MODEL_INTERVAL = 2.0
 _MAX_CARTRIDGE_COUNT = 400
-_SLICE_WORK = 8000
-"""The moves of one tick, times the groups and jobs that each move simulates."""
-_MIN_GAIN = 0.003
-_SLICE_COUNTS = (3, 20)
-"""For a model that follows a search with less than `_MIN_GAIN` and has the same jobs, and for any other."""
+_SITE_FRACTION = 0.9
+"""The part of one cache that its running jobs can fill."""
+_DELIVERY_FRACTION = 0.65
+"""The part of a link's rate that deliveries get, after parity and the other traffic."""
 
 
 def _sum_sizes(groups: list[FileGroup]) -> int:
@@ -63,9 +62,7 @@ class TapePrefetcher:
         self._cartridges: dict[int, set[str]] = {}
         """By job id, in queue order, those of its cold files."""
         self._next_feed_time = self._next_model_time = 0.0
-        self._groups: list[FileGroup] = []
-        self._search: ReadPlanSearch | None = None
-        self._generator, self._slice_count = random.Random(0), 0
+        self.planner = ReadPlanner(context, _MAX_WAIT_FACTOR * tape.max_wait_time)
         self.cold_size = 0
         """That of the first jobs. A file counts once for each job."""
         self.has_requests = False
@@ -143,8 +140,7 @@ class TapePrefetcher:
             kept_ids.update(file_ids[is_kept].tolist())
         self.stager.buffered_ids = kept_ids
 
-    def _start_search(self, now: float) -> None:
-        """Continue the search on a model of the present state."""
+    def _update_model(self, now: float) -> None:
         tape, requests, sites = self._context.config.tape, self._requests, list(self._index.site_bits)
         capacity = USABLE_FRACTION * sum(map(self._space.get_input_capacity, self._space.list_writable_sites(now)))
         site_times = [0.0] * len(sites)
@@ -155,53 +151,39 @@ class TapePrefetcher:
                     min(request.end_time - now, request.runtime) * request.site_fraction
                 )
                 capacity -= job.total_size * (position >= len(requests))
-        previous, mounts = self._search, defaultdict(list)
-        ranks = {
-            key: rank
-            for rank, mount in enumerate(self._list_mounts())
-            for group in mount
-            for key in group.file_ids.tolist()
-        }
-        self._groups = groups = group_files(now, self._index, requests, max(capacity, self.sum_capacities() / 4, 1))
-        for index, group in enumerate(groups):
-            if group.model.cartridge:
-                first_job_index = min(group.model.holder_indexes + group.model.task_job_indexes)
-                mounts[ranks.get(int(group.file_ids[0]), len(ranks) + first_job_index), group.model.cartridge].append(
-                    index
-                )
+        groups = group_files(now, self._index, requests, max(capacity, self.sum_capacities() / 4, 1))
         movers = list(self._tape.get_drives(now)) or [""]
         model = ReadModel(
             build_jobs(requests, groups, sites),
             [group.model for group in groups],
+            list(map(self._build_site, sites, site_times)),
             [self._sum_ordered_size(mover) / tape.drive_rate for mover in movers],
             list(map(self._get_latest_cartridge, movers)),
-            site_times,
-            capacity,
-            USABLE_FRACTION * self._get_buffer_capacity() * len(self._context.config.movers),
+            capacity + USABLE_FRACTION * self._get_buffer_capacity() * len(self._context.config.movers),
             tape.drive_rate,
             tape.mount_time,
             tape.seek_time,
         )
-        self._search = ReadPlanSearch(model, [mount for _, mount in sorted(mounts.items())])
-        has_converged = previous and previous.best_cost > (1 - _MIN_GAIN) * previous.initial_cost
-        self._slice_count = _SLICE_COUNTS[not has_converged or any(rank >= len(ranks) for rank, _ in mounts)]
+        self.planner.set_model(model, groups, [request.job_input.job.job_id for request in requests])
 
-    def _list_mounts(self) -> list[list[FileGroup]]:
-        return [[self._groups[index] for index in mount] for mount in self._search.best_mounts] if self._search else []
+    def _build_site(self, site: str, busy_time: float) -> ModelSite:
+        link = self._context.config.get_link(self._context.config.movers[0].site, site)
+        delivery_rate = _DELIVERY_FRACTION * link.rate if link else math.inf
+        return ModelSite(_SITE_FRACTION * self._space.get_input_capacity(site), delivery_rate, busy_time)
 
     def improve_plan(self, now: float) -> None:
-        if not self._first_job[0]:
-            self._search, self.is_short_of_space = None, False
+        """The plan outlasts the last recall while space is scarce."""
+        if not (self._first_job[0] or (self._requests and self.planner.is_space_scarce)):
+            self.planner.discard_plan()
+            self.is_short_of_space = False
         elif now >= self._next_model_time:
             self._next_model_time = now + _MODEL_INTERVAL
-            self._start_search(now)
-        elif self._search and self._slice_count:
-            self._slice_count, item_count = self._slice_count - 1, len(self._groups) + len(self._requests)
-            for _ in range(min(_SLICE_WORK // item_count, 3 * sum(map(len, self._search.best_mounts)))):
-                self._search.try_move(self._generator)
+            self._update_model(now)
+        else:
+            self.planner.run_slice()
 
     def feed_drives(self, now: float) -> None:
-        if now < self._next_feed_time or not self._search:
+        if now < self._next_feed_time or not self.planner.search:
             return
         self._next_feed_time, self.is_short_of_space = now + _FEED_INTERVAL, False
         for mover in self._tape.get_drives(now):
@@ -235,7 +217,7 @@ class TapePrefetcher:
         waiting = [queue for queue in queues if queue.file_counts[None] and queue.name not in {cartridge, *taken}]
         if waiting and now > waiting[0].requested_at + self._tape.max_wait_time:
             return
-        mounts = (mount for mount in map(self._select_cold_files, self._list_mounts()) if mount)
+        mounts = (mount for mount in map(self._select_cold_files, self.planner.list_mounts()) if mount)
         # The order of the mounts that run side by side says nothing about which drive should have which.
         first_mounts = list(itertools.islice(mounts, len(others) + 1))
         first_mounts.sort(key=lambda mount: mount[0].model.cartridge != cartridge)
@@ -297,23 +279,25 @@ class TapePrefetcher:
 
     def _deliver_files(self, now: float, mover: str, chunk: list[FileGroup]) -> float:
         """Give space to the files of the buffer and of `chunk` that are used first; return the buffer's excess then."""
-        assert self._search
+        assert self.planner.search
         sizes, groups = self._get_buffered_sizes(mover), chunk.copy()
         excess_size = sum(sizes.values()) + _sum_sizes(chunk) - self._get_buffer_capacity()
-        for group in self._groups if sizes else ():
+        for group in self.planner.groups if sizes else ():
             if any(is_buffered := [file_id in sizes for file_id in group.file_ids.tolist()]):
                 groups.append(group._replace(indexes=group.indexes[is_buffered]))
-        use_times = {
-            id(group.model): time
-            for group, time in zip(self._groups, self._search.best_schedule.entry_times, strict=True)
-        }
+        use_times, use_sites, all_sites = {}, {}, list(self._index.site_bits)
+        for group, (time, site_index) in zip(
+            self.planner.groups, self.planner.search.best_schedule.deliveries, strict=True
+        ):
+            use_times[id(group.model)] = time
+            use_sites[id(group.model)] = all_sites[site_index] if time < math.inf else group.request.site
         full_sites: set[str] = set()
         groups.sort(key=lambda group: use_times[id(group.model)])
         for is_local in (True, False):
             for group in groups:
                 if excess_size <= 0 and not (is_local and use_times[id(group.model)] < _DELIVERY_LEAD_TIME):
                     break
-                sites = [site for site in self._index.site_bits if (site == group.request.site) == is_local]
+                sites = [site for site in self._index.site_bits if (site == use_sites[id(group.model)]) == is_local]
                 for site in sites:
                     file_ids = group.file_ids
                     filling = self._index.get_filling(file_ids) * self._index.is_recalling[file_ids]

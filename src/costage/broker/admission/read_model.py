@@ -81,36 +81,40 @@ def group_files(
     bits[order] = np.diff(positions[order], prepend=0).clip(1, 2).cumsum()
     bits[order] -= bits[order][cartridge_codes[order].searchsorted(cartridge_codes[order])]
     # A sum of random numbers identifies the set of jobs that need a file.
-    is_cached = index.sealed[file_ids] | index.incomplete[file_ids] | index.pending[file_ids] > 0
-    keys = 4 * cartridge_codes + 2 * is_cached + index.is_deferred[file_ids]
+    site_masks = index.sealed[file_ids] | index.incomplete[file_ids] | index.pending[file_ids]
+    mask_codes = np.unique(site_masks, return_inverse=True)[1]
+    keys = 2 * (len(codes) * mask_codes + cartridge_codes) + index.is_deferred[file_ids]
     np.add.at(keys, file_indexes, np.random.default_rng(0).integers(1 << 54, size=len(requests))[job_indexes])
     order, entry_order = np.lexsort((positions, keys)), file_indexes.argsort(kind="stable")
     entry_bounds, input_indexes = (
         file_indexes[entry_order].searchsorted(np.arange(len(order) + 1)),
         np.concatenate(selections),
     )
-    groups, names = [], list(codes)
+    groups, names, site_indexes = [], list(codes), {site: bit.bit_length() - 1 for site, bit in index.site_bits.items()}
     for members in filter(len, np.split(order, np.flatnonzero(np.diff(keys[order])) + 1)):
         users = job_indexes[entry_order[entry_bounds[members[0]] : entry_bounds[members[0] + 1]]].tolist()
         sites = [requests[user].site for user in users]
         owner = sites.index(max(sites, key=sites.count))
         waiting = [user for user in users if requests[user].end_time is None]
+        pin_ends: dict[int, float] = {}
+        for user in sorted(set(users) - set(waiting), key=lambda user: requests[user].end_time or 0):
+            pin_ends[site_indexes[requests[user].site]] = max((requests[user].end_time or 0) - now, 1)
         part_count = math.ceil(sizes[members].sum() / (_MAX_GROUP_FRACTION * capacity)) * bool(
             cartridge_codes[members[0]]
         )
         for rows in np.array_split(members, min(max(part_count, 1), len(members))):
             model = ModelGroup(
                 cartridge=names[cartridge_codes[rows[0]]],
-                size=int(sizes[rows].sum()),
-                cache_size=int(sizes[rows].sum()) * (1 + _COPY_FRACTION * (len(set(sites)) > 1)),
-                is_cached=bool(is_cached[rows[0]]),
+                size=float(sizes[rows].sum()),
+                stored_size=int(sizes[rows].sum()) * (1 + _COPY_FRACTION * (len(set(sites)) > 1)),
+                site_mask=int(site_masks[rows[0]]),
                 position_mask=int.from_bytes(
                     np.packbits(np.bincount(bits[rows]), bitorder="little").tobytes(), "little"
                 ),
                 earliest_read=float(
                     (index.retention_ends[file_ids[rows]] * index.is_deferred[file_ids[rows]]).max() - now
                 ),
-                earliest_release=max((requests[user].end_time or now) - now for user in users),
+                pin_ends=tuple(pin_ends.items()),
                 holder_indexes=tuple(user for user in waiting if not inputs[user].job.spec.files_per_task),
                 task_job_indexes=tuple(user for user in waiting if inputs[user].job.spec.files_per_task),
             )
@@ -131,10 +135,19 @@ def build_jobs(
     weights = 1 / np.sqrt(1 + np.arange(len(requests)))
     for job_index, (request, weight) in enumerate(zip(requests, (weights / weights.sum()).tolist(), strict=True)):
         job, runtime, load = request.job_input.job, request.runtime, request.runtime * request.site_fraction
+        byte_time = 0.0
         if job.spec.files_per_task:
+            byte_time = runtime / max(job.total_size, 1)
             runtime *= job.worker_count / count_tasks(job)
             load /= max(job.total_size, 1)
         jobs.append(
-            ModelJob(sites.index(request.site), runtime, load, _TURNAROUND_WEIGHT * weight, group_indexes[job_index])
+            ModelJob(
+                sites.index(request.site),
+                runtime,
+                load,
+                byte_time,
+                _TURNAROUND_WEIGHT * weight,
+                group_indexes[job_index],
+            )
         )
     return jobs

@@ -108,6 +108,9 @@ class RecallGate:
             text += f", {format_size(size)} still on tape ({drives} drives working)"
         return WaitReason(WaitCause.STAGING, text)
 
+    def order_queue(self, now: float, job_ids: list[int]) -> list[int]:
+        return self._prefetcher.planner.order_queue(now, job_ids)
+
     def has_drives(self, now: float) -> bool:
         return bool(self._tape.get_drives(now))
 

@@ -11,6 +11,7 @@ from costage.broker.admission.booker import Booker, get_stop_time
 from costage.broker.admission.decisions import Action, Decider, Decision
 from costage.broker.admission.feasibility import FeasibilityCheck
 from costage.broker.admission.read_model import PrefetchRequest
+from costage.broker.admission.read_planner import FRONT_JOB_COUNT
 from costage.broker.admission.supervisor import Replanner
 from costage.broker.admission.timeline import get_start_duration
 from costage.broker.cache.replica_index import Booleans
@@ -26,8 +27,6 @@ from costage.model.units import format_size
 
 SLICE_WORK = 20.0
 """The work of one slice, in estimated milliseconds. A sans-I/O core has no clock, so it counts work."""
-FRONT_JOB_COUNT = 24
-"""At each site, a round plans the queue until this many jobs have had to wait."""
 _REFRESH_JOB_COUNT = 32
 """Of the other jobs, it plans the newest and those with the oldest results, which lets them backfill."""
 _LOOK_AHEAD_FILE_COUNT = 400_000
@@ -61,6 +60,8 @@ class PlanningRound:
         """Job ids. None until a round of this term has told eviction which files they need."""
         self._has_all_bookings = False
         self._planned_ids: set[int] = set()
+        self._fair_positions: dict[int, int] = {}
+        """By job id, in the order of priority and fair share, by which the read plan weighs the jobs."""
         self._urgencies: dict[int, int] = {}
         self._protected_sites: set[str] = set()
         self._promised_sizes: Counter[str] = Counter()
@@ -153,8 +154,9 @@ class PlanningRound:
                 self._skipped_times[job.site] += job.slot_count * job.time_limit / 2
                 if not position % 1000:
                     yield 1.0
-        positions = dict(zip(job_ids, itertools.count()))
-        self.prefetch_requests.sort(key=lambda request: positions.get(request.job_input.job.job_id, math.inf))
+        self.prefetch_requests.sort(
+            key=lambda request: self._fair_positions.get(request.job_input.job.job_id, math.inf)
+        )
         for job_id, booking in bookings.items():
             if not self._is_planned(job_id) and job_id in self.timeline.expected_intervals:
                 end_time = self.timeline.expected_intervals[job_id].end
@@ -168,6 +170,8 @@ class PlanningRound:
         lifecycle, bookings = self._lifecycle, self._table.bookings
         job_ids = [*lifecycle.queued_ids, *filter(self._is_planned, bookings)]
         job_ids = lifecycle.fair_share.advance_queue(self.timeline.now, job_ids, lifecycle.assessments)
+        self._fair_positions = dict(zip(job_ids, itertools.count()))
+        job_ids = self.decider.gate.order_queue(self.timeline.now, job_ids)
         claimant_ids = sorted({claim.job_id for claim in self._space.claims.values()})
         job_ids = list(dict.fromkeys([*claimant_ids, *job_ids]))
         yield len(job_ids) / 500
@@ -348,6 +352,7 @@ class PlanningRound:
             )
         if not space.claim_space(now, plan):
             return
+        space.move_blocking_files(now, plan)
         # A drained server that was switched off stays marked as draining.
         changing_names = (context.servers.unavailable | context.servers.draining) - context.servers.lost
         for site, use in plan.uses.items():

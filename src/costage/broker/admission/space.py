@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from costage.broker.admission.deadlocks import DeadlockCheck
-from costage.broker.cache.eviction import REDELIVERABLE, UNNEEDED, UNPINNED, Allowance
+from costage.broker.cache.eviction import REDELIVERABLE, UNNEEDED, UNPINNED, Allowance, Tier
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.cache.space import CacheSpace, Contents
 from costage.broker.cache.staging import Stager
@@ -286,6 +286,21 @@ class SpacePlanner:
             size = 1.2 * proposal.uses[site].size + (job.spec.output_size or 0)
             self.claims[site] = SpaceClaim(job.job_id, now, self.get_input_capacity(site) - size, now)
         return True
+
+    def move_blocking_files(self, now: float, plan: Proposal) -> None:
+        """Move the last replicas of later jobs to other sites, if the job would fit without them."""
+        job_input, site = plan.job_input, plan.site
+        is_new = self.find_new_files(plan, site)
+        if job_input.job.spec.files_per_task or not is_new.any():
+            return
+        demand = self.cache.compute_demand(site, Contents(job_input.content_ids[is_new], job_input.sizes[is_new]))
+        demand += self._stager.compute_pending_demand(site)
+        victims = np.array(self.cache.select_victims(now, site, demand, UNPINNED, job_input.file_ids) or (), np.int64)
+        tiers = self.cache.order.classify_replicas(now, victims, site)
+        if (tiers == Tier.QUEUED_LAST).any():
+            # Otherwise the next copies would evict the earlier ones, which are surplus while their sources exist.
+            self.cache.evict_replicas(now, site, victims[np.isin(tiers, (Tier.SURPLUS, Tier.QUEUED_SURPLUS))].tolist())
+            self._stager.copy_replicas(now, site, victims[tiers == Tier.QUEUED_LAST].tolist(), UNNEEDED)
 
     def release_claims(self, job_id: int) -> None:
         self.claims = {site: claim for site, claim in self.claims.items() if claim.job_id != job_id}

@@ -70,6 +70,8 @@ class Booking:
     started_at: float | None = None
     excused_time: float = 0.0
     """The waits that the cluster has caused, which do not count against the time limit."""
+    full_width_time: float = 0.0
+    """The time that its slots so far would have taken if it had always held all of them."""
     ready_at: float = 0.0
     """The estimated end of staging."""
     missing_count: int = 0

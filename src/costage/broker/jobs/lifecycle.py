@@ -242,8 +242,10 @@ class JobLifecycle:
     def _record_end(self, now: float, booking: Booking, report: JobReport, runtime: float) -> None:
         state, reason = report.state, Reason(report.reason_code, report.reason)
         status = self._statuses[report.job_id]
-        if state is JobState.COMPLETED and not status.attempt:
-            self.runtimes.record_runtime(booking.job, runtime - booking.excused_time)
+        # Only this term knows for how long the job was below its width, or cut off.
+        if state is JobState.COMPLETED and not status.attempt and now - runtime >= self._context.started_at:
+            runtime = booking.full_width_time if booking.job.spec.files_per_task else runtime - booking.excused_time
+            self.runtimes.record_runtime(booking.job, runtime)
         if notice := find_stop_notice(status.notices, booking.job.spec.on_revoke):
             state, reason = JobState.REVOKED, Reason(notice.reason_code, notice.reason)
         self.end_attempt(now, booking, state, reason)
