@@ -2,6 +2,9 @@ PYTHON ?= python3
 BIN := .venv/bin
 # Each test process runs a whole cluster, which needs up to two cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) * 6 + 4) / 8 )))
+# Tests that depend on timing run afterwards, with four cores each.
+TIMING_TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+PYTEST := $(BIN)/pytest --dist loadgroup --no-loadscope-reorder
 
 .PHONY: install install-dev demo test lint pin
 
@@ -26,9 +29,9 @@ install-dev: install .venv/installed-dev
 demo: install
 	$(BIN)/costage demo
 
-# In collection order, the long test files run first and the short unit tests last.
 test: install-dev
-	$(BIN)/pytest -n $(TEST_PROCESSES) --dist loadfile --no-loadscope-reorder
+	$(PYTEST) -n $(TEST_PROCESSES) -m 'not long and not timing'
+	$(PYTEST) -n $(TIMING_TEST_PROCESSES) -m 'not long and timing'
 
 lint: install-dev
 	$(BIN)/ruff check .

@@ -8,6 +8,7 @@ from costage.testbed import Testbed, Topology
 
 LOG_LINE_COUNT = 15
 running_testbeds = []
+shared_testbeds = []
 
 
 @contextmanager
@@ -35,7 +36,32 @@ def topology():
 def testbed(topology, tmp_path_factory):
     """A testbed that the tests of one module share."""
     with run_testbed(tmp_path_factory.mktemp("testbed"), topology) as testbed:
+        shared_testbeds.append(testbed)
         yield testbed
+        shared_testbeds.remove(testbed)
+
+
+def restore_health(testbed):
+    if testbed.get_status().shaped:
+        testbed.faults.heal_network()
+    stopped_processes = [process for process in testbed.list_processes() if process.state != "running"]
+    for process in stopped_processes:
+        undo_fault = testbed.faults.resume_process if process.state == "paused" else testbed.faults.restart_process
+        undo_fault(process.name)
+    if stopped_processes:
+        testbed.wait_until_ready()
+
+
+@pytest.fixture(autouse=True)
+def check_shared_testbed(request):
+    """Start each test with all processes running and connected, and fail the test in which one crashes."""
+    testbed = request.getfixturevalue("testbed") if "testbed" in request.fixturenames else None
+    is_shared = testbed in shared_testbeds
+    if is_shared:
+        restore_health(testbed)
+    yield
+    if is_shared:
+        assert not [process.name for process in testbed.list_processes() if process.state == "exited"]
 
 
 @pytest.fixture

@@ -1,7 +1,7 @@
 import pytest
 
 from costage.testbed import LinkConditions, Server, Site, Tape, Topology
-from tests.cluster.conftest import start_testbed, testbed  # noqa: F401
+from tests.cluster.conftest import check_shared_testbed, start_testbed, testbed  # noqa: F401
 
 
 @pytest.fixture(scope="module")
