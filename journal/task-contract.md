@@ -47,6 +47,21 @@ A replaced file always moves to `costage-JOB.before/`, also with one writer: a s
 - **Snapshots** are encrypted with a key derived from their content, and the key is kept in the encrypted environment. A random key would store
   the same directory once for each of a thousand submissions.
 
+## Cost
+
+`python -m benchmarks.task_directories`, on four cores of a loaded machine with ext4.
+
+| Case | Result |
+| --- | --- |
+| `tar x` of 20,000 files in a task, against its plain 0.69 to 0.77 s | 0.83 to 1.01 times, in five runs |
+| That whole job, with its launch, `syncfs` and 20,000 renames | 2.2 to 2.5 s |
+| 400 tasks on four workers, each with one small file: `--shared-directory`; returned; `--output` | 2.0 s; 5.3 to 5.9 s; 11.6 to 12.3 s |
+
+A return costs about 9 ms of the job's ledger lock, for its `fsync` calls, so a job returns at most about 100 tasks a second. Group commit would lift that.
+
+Always mirroring the neighbors first cost 42 ms a task instead of 8 ms, with 2,000 of them. A mirror now gets the time 0, and is scanned only if that has changed: 10 ms.
+A content check for coarse timestamps at first also ran between `{file}` runs, where the watch on copied matches took it for the task's read.
+
 ## The faults of 0.3
 
 | Outcome | Faults |

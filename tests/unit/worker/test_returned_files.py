@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from costage.client import snapshots
+from costage.worker.directory import private_directory
 from costage.worker.errors import ShareError
 from tests.unit.worker.local_job import LocalJob, read_tree
 
@@ -187,6 +188,24 @@ def test_copy_of_a_retry_lacks_the_jobs_own_changes(tmp_path):
     assert files.pop("list0") == files.pop("list1")
     expected_files = list_versions("rows", "old\n0\n", "old\n1\n") | list_versions("new", "0\n", "1\n")
     assert files == expected_files | {"costage-7.before/rows": "old\n", "costage-7.before/d/a": "1\n"}
+
+
+def test_retry_uses_a_file_that_the_user_has_put_under_a_vacated_name(tmp_path):
+    job, script = LocalJob(tmp_path, "echo old > cuts"), "mv cuts {index}"
+    job.run_tasks(script, [0])
+    (job.source / "cuts").write_text("corrected\n")
+    assert job.run_tasks(script, [1], attempt=1, retry_id="retry")["1"] == "corrected\n"
+
+
+def test_write_that_changes_no_timestamp_returns(tmp_path, monkeypatch):
+    monkeypatch.setattr(private_directory, "_get_version", lambda status: (status.st_ino, status.st_size))
+    job = LocalJob(tmp_path, "echo 5 > count")
+    assert job.run_tasks("echo 6 > count", [0])["count"] == "6\n"
+
+
+def test_removed_neighbor_moves_away_and_the_next_task_gets_its_link_again(tmp_path):
+    job = LocalJob(tmp_path, "echo old > ../flag")
+    assert job.run_tasks("test -L ../flag; rm ../flag") == {"costage-7.before/_parent/flag": "old\n"}
 
 
 def test_failed_run_stays_aside_and_a_running_one_can_be_watched(tmp_path):

@@ -6,7 +6,7 @@ A name is a path relative to the copy. Those that begin with `../` are in the mi
 import contextlib
 import os
 import stat
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -14,6 +14,9 @@ from costage.client.snapshots import DirectorySnapshot, SnapshotEntry
 from costage.worker.directory.neighbors import MAX_DEPTH, list_neighbor_links
 from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
+
+_TIMESTAMP_RESOLUTION = 2 * 10**9
+"""In nanoseconds, of the coarsest file system. Lustre has 1 s."""
 
 
 @dataclass
@@ -53,6 +56,8 @@ class PrivateDirectory:
         self.root = root
         self._components = original.parts[1:][-MAX_DEPTH:]
         self.path = root.joinpath(*self._components)
+        self._mirror_children = {"../" * depth: name for depth, name in enumerate(reversed(self._components), 1)}
+        """By the prefix of each mirror, the subdirectory that leads to the copy."""
         entries = *snapshot.entries, *list_neighbor_links(original, snapshot, command)
         self.entries = {os.fsdecode(entry.name): entry for entry in entries}
         self.unwritten_names: set[str] = set()
@@ -71,8 +76,14 @@ class PrivateDirectory:
         self.path.mkdir(parents=True)
         self._root_version = _get_version(status := self.path.lstat())
         self.started_at = status.st_ctime_ns
-        for name in self.entries:
+        self._create_entries(self.entries)
+
+    def _create_entries(self, names: Iterable[str]) -> None:
+        for name in names:
             self._create_entry(name)
+        # A mirror has only links, so it needs no scan while it keeps this time.
+        for prefix in self._mirror_children:
+            os.utime(self.path / prefix, ns=(0, 0))
 
     def _create_entry(self, name: str) -> None:
         entry, path = self.entries[name], f"{self.path}/{name}"
@@ -94,16 +105,28 @@ class PrivateDirectory:
         self.path = root.joinpath(*self._components)
         self.started_at = root.lstat().st_ctime_ns
 
-    def _walk_entries(self) -> Iterator[tuple[str, os.stat_result]]:
+    def _list_changed_mirrors(self) -> list[str]:
+        return [prefix for prefix in self._mirror_children if os.stat(f"{self.path}/{prefix}").st_mtime_ns]
+
+    def _list_missing_names(self, found_names: set[str], mirrors: list[str]) -> list[str]:
+        names = (name for name in self.entries if name not in found_names)
+        return [name for name in names if not name.startswith("../") or name[: name.rindex("/") + 1] in mirrors]
+
+    def _matches_version(self, name: str, status: os.stat_result) -> bool:
+        if _get_version(status) != self._versions.get(name):
+            return False
+        # A write within the timestamp resolution of the original's last one may change no time.
+        is_recent = stat.S_ISREG(status.st_mode) and status.st_ctime_ns - status.st_mtime_ns < _TIMESTAMP_RESOLUTION
+        return not is_recent or (self.path / name).read_bytes() == self.entries[name].data
+
+    def _walk_entries(self, mirrors: list[str]) -> Iterator[tuple[str, os.stat_result]]:
         """Yield each directory before its entries. The caller may remove it. No link is followed."""
-        depths = range(1, len(self._components) + 1)
-        prefixes = ["", *("../" * depth for depth in depths)]
-        ancestor_names = {"../" * depth + self._components[-depth] for depth in depths}
+        prefixes = ["", *mirrors]
         for prefix in prefixes:
             for child in list(os.scandir(f"{self.path}/{prefix}")):
-                if (name := prefix + child.name) in ancestor_names:
+                if child.name == self._mirror_children.get(prefix):
                     continue
-                yield name, (status := child.stat(follow_symlinks=False))
+                yield (name := prefix + child.name), (status := child.stat(follow_symlinks=False))
                 if stat.S_ISDIR(status.st_mode) and os.path.lexists(child.path):
                     if ~status.st_mode & stat.S_IRWXU:
                         os.chmod(child.path, status.st_mode | stat.S_IRWXU)
@@ -113,24 +136,22 @@ class PrivateDirectory:
         """Undo every change that a task has made."""
         if _get_version(self.path.lstat()) != self._root_version:
             raise OSError(f"{self.path} was replaced, or has another mode")
-        unchanged_names, self.unwritten_names = set(), set()
-        for name, status in self._walk_entries():
-            if _get_version(status) == self._versions.get(name):
+        unchanged_names, self.unwritten_names, mirrors = set(), set(), self._list_changed_mirrors()
+        for name, status in self._walk_entries(mirrors):
+            if self._matches_version(name, status):
                 unchanged_names.add(name)
             elif stat.S_ISDIR(status.st_mode):
                 remove_tree(self.path / name)
             else:
                 os.unlink(self.path / name)
-        for name in self.entries:
-            if name not in unchanged_names:
-                self._create_entry(name)
+        self._create_entries(self._list_missing_names(unchanged_names, mirrors))
 
     def list_changes(self) -> Changes:
-        changes, kept_names = Changes(), set()
-        for name, status in self._walk_entries():
+        changes, kept_names, mirrors = Changes(), set(), self._list_changed_mirrors()
+        for name, status in self._walk_entries(mirrors):
             entry = self.entries.get(name)
             has_same_type = entry is not None and stat.S_IFMT(entry.mode) == stat.S_IFMT(status.st_mode)
-            if has_same_type and (stat.S_ISDIR(status.st_mode) or _get_version(status) == self._versions[name]):
+            if has_same_type and (stat.S_ISDIR(status.st_mode) or self._matches_version(name, status)):
                 kept_names.add(name)
             elif stat.S_ISDIR(status.st_mode):
                 changes.created_directories.append(name)
@@ -147,9 +168,9 @@ class PrivateDirectory:
                     changes.written_names.append(name)
                 elif stat.S_IMODE(status.st_mode) != _get_copied_mode(entry):
                     changes.modes[name] = stat.S_IMODE(status.st_mode)
-        for name, entry in self.entries.items():
-            if name not in kept_names:
-                (changes.removed_directories if stat.S_ISDIR(entry.mode) else changes.removed_names).append(name)
+        for name in self._list_missing_names(kept_names, mirrors):
+            is_directory = stat.S_ISDIR(self.entries[name].mode)
+            (changes.removed_directories if is_directory else changes.removed_names).append(name)
         return changes
 
     def _has_copied_content(self, name: str, status: os.stat_result) -> bool:

@@ -68,7 +68,12 @@ class Returns:
         paths = {name: join_name(before_directory, name) for name in state.removed_directories}
         # A withdrawal or a rollback may have restored the files of a removed directory.
         paths = {name: path for name, path in paths.items() if not os.path.isdir(self._ledger.get_path(name))}
-        paths |= state.originals
+        # A file that the user has since put under a vacated name counts, like any other correction.
+        paths |= {
+            name: path
+            for name, path in state.originals.items()
+            if name in hidden_names or not self._ledger.find_inode(name)
+        }
         return dict.fromkeys(map(os.fsdecode, hidden_names)) | {
             os.fsdecode(name): os.fsdecode(self._ledger.get_path(path)) for name, path in paths.items()
         }

@@ -82,22 +82,21 @@ class DirectoryPool:
         self._lock = threading.Lock()
 
     def acquire_directory(self, root: Path, snapshot: DirectorySnapshot) -> PrivateDirectory:
-        while True:
-            try:
-                directory = self._unused_directories.pop()
-            except IndexError:
-                return PrivateDirectory(root, snapshot, self._job.submit_directory, self._job.command)
-            try:
-                with self._lock:
-                    directory.restore_snapshot()
-            except (OSError, RecursionError):
-                remove_tree(directory.root)
-            else:
-                directory.move_directory(root)
-                return directory
+        try:
+            directory = self._unused_directories.pop()
+        except IndexError:
+            return PrivateDirectory(root, snapshot, self._job.submit_directory, self._job.command)
+        directory.move_directory(root)
+        return directory
 
     def release_directory(self, directory: PrivateDirectory) -> None:
-        self._unused_directories.append(directory)
+        try:
+            with self._lock:
+                directory.restore_snapshot()
+        except OSError:
+            remove_tree(directory.root)
+        else:
+            self._unused_directories.append(directory)
 
     def close(self) -> None:
         while self._unused_directories:
