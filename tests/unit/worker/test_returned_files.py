@@ -9,7 +9,8 @@ import pytest
 from costage.client import snapshots
 from costage.worker.directory import private_directory
 from costage.worker.errors import ShareError
-from tests.unit.worker.local_job import LocalJob, read_tree
+from costage.worker.process.reaper import CommandReply
+from tests.unit.worker.local_job import LocalJob, read_tree, run_command
 
 LARGE_TEXT = "".join(f"{number}\n" for number in range(1, 100))
 
@@ -285,6 +286,16 @@ def test_task_with_output_does_not_start_after_an_edit_of_a_linked_file(tmp_path
 )
 def test_each_run_of_a_file_command_keeps_its_version(tmp_path, scripts, expected_files):
     assert LocalJob(tmp_path).run_scripts(scripts) == expected_files
+
+
+def test_earlier_version_of_an_incomplete_file_is_marked_too(tmp_path):
+    def leave_file_open(request, run_index):
+        run_command(request, run_index)
+        return CommandReply(killed_names=["sh"], incomplete_paths=[os.fsencode(f"{request.directory}/h")])
+
+    job = LocalJob(tmp_path)
+    job.commit_task(job.start_task(job.create_runner(": {file}; echo $RUN > h"), 0, 2, leave_file_open))
+    assert read_tree(job.source) == {"costage-7/0.0/h.incomplete": "0\n", "costage-7/0/h.incomplete": "1\n"}
 
 
 def test_shared_directory_is_the_submit_directory(tmp_path):

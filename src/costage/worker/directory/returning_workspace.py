@@ -82,17 +82,21 @@ class ReturningWorkspace(PrivateWorkspace):
             self._replaced_versions += versions.list_removed_versions()
 
     def _list_versions(self, changes: Changes) -> list[Version]:
-        prefix = os.fsencode(os.path.relpath(self.path, self._job.submit_directory))
-        real_path, versions = os.path.realpath(self.path), []
-        for name in changes.written_names:
-            is_incomplete = self.incomplete_paths and os.path.normpath(f"{real_path}/{name}") in self.incomplete_paths
-            source = os.path.normpath(b"%s/%s" % (prefix, os.fsencode(name)))
-            versions.append(Version(os.fsencode(f"{name}.incomplete" if is_incomplete else name), source))
-        for version in self._replaced_versions:
-            source = os.fsencode(os.path.relpath(str(version.backup_path), self._job.submit_directory))
-            name = os.path.relpath(self._directory.root / version.name, self.path)
-            versions.append(Version(os.fsencode(name), source, version.run_index))
-        return versions
+        root, real_path = self._job.submit_directory, os.path.realpath(self.path)
+
+        def build_version(name: str, source: str, run_index: int | None = None) -> Version:
+            suffix = ".incomplete" * (os.path.normpath(f"{real_path}/{name}") in self.incomplete_paths)
+            return Version(os.fsencode(name + suffix), os.fsencode(os.path.normpath(source)), run_index)
+
+        prefix = os.path.relpath(self.path, root)
+        return [build_version(name, f"{prefix}/{name}") for name in changes.written_names] + [
+            build_version(
+                os.path.relpath(self._directory.root / version.name, self.path),
+                os.path.relpath(str(version.backup_path), root),
+                version.run_index,
+            )
+            for version in self._replaced_versions
+        ]
 
     def _repair_links(self, changes: Changes) -> None:
         """Make the links that the task has created or renamed valid in the submit directory."""
