@@ -17,7 +17,6 @@ from costage.model.processes import raise_descriptor_limit
 @click.argument("directory", type=click.Path(exists=True, file_okay=False, resolve_path=True))
 @click.option("--direct-io", is_flag=True, help="Bypass the page cache: faster for large reads, slower for small ones.")
 @allow_incomplete_option
-@click.option("--output-directory", "output_directories", multiple=True, hidden=True)
 @click.option("--share", "shares", type=(int, int, int), multiple=True, hidden=True)
 @click.option("--has-tasks", is_flag=True, hidden=True)
 def command(directory: str, allow_incomplete: bool, **options: Any) -> None:

@@ -16,7 +16,6 @@ STATE_PREFIX = ".costage-"
 """Of costage's own entries in a local directory."""
 URL_PREFIX = "costage://"
 MAX_PATH_LENGTH = 4096
-LOCK_NAME = re.compile(r"((?<![bc])lock|lockfile|lck|mutex|\.pid)$", re.IGNORECASE)
 
 # Control characters would split a line of a file list, and surrogates have no UTF-8 encoding.
 _INVALID_CHARACTER = re.compile(r"[\x00-\x1f\x7f\ud800-\udfff]")

@@ -54,7 +54,6 @@ def serve_mount(
     directory: str,
     *,
     direct_io: bool = False,
-    output_directories: Sequence[str] = (),
     shares: Sequence[tuple[int, int, int]] = (),
     has_tasks: bool = False,
 ) -> None:
@@ -65,8 +64,7 @@ def serve_mount(
     page_cache = PageCache(directory)
     nodes, identity = NodeTable(), run_query(client.session, GetIdentity(), "/")
     tree = Tree(client, nodes)
-    for path in (f"{OUTPUT_ROOT}/{identity.user}", *output_directories):
-        tree.keep_directory(normalize_path(path), is_permanent=True)
+    tree.keep_directory(f"{OUTPUT_ROOT}/{identity.user}", is_permanent=True)
     if identity.job_id and (list_path := os.environ.get("COSTAGE_FILE_LIST")):
         paths = Path(list_path).read_text(encoding="utf-8").split("\n")[:-1]
         announce_files(client.session, paths, [], page_cache.create_sink)
