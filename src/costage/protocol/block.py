@@ -52,6 +52,8 @@ MAX_READ_SIZE = 4 * BLOCK_SIZE
 MAX_LOAD_BLOCK_COUNT = 64
 MAX_PENDING_REQUESTS = 4096
 """The most unanswered requests on one connection."""
+MIN_UNSENT_LIMIT = BLOCK_SIZE // 2
+"""The unsent bytes that the kernel may hold of a connection between sites, unless one reply is larger."""
 MAX_RECORD_SIZE = 1 << 16
 MAX_MESSAGE_SIZE = 1 << 24
 """The largest management request, and the largest metadata of a reply."""
@@ -176,7 +178,7 @@ def get_error_status(error: CostageError) -> int:
 def configure_wide_area_socket(connection: socket.socket) -> None:
     """Prepare either end of a connection between sites."""
     # Bytes that wait in the process, not in the kernel, can still be cancelled.
-    connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, BLOCK_SIZE // 2)
+    connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MIN_UNSENT_LIMIT)
     # Autotuning takes seconds to open a new connection's window. A high SO_RCVLOWAT makes Linux enlarge the buffer at
     # once, and unlike SO_RCVBUF it leaves autotuning on (journal/staging-rate.md).
     for low_watermark in (3 * BLOCK_SIZE, 1):

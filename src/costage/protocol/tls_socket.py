@@ -9,6 +9,7 @@ import ssl
 from pathlib import Path
 
 from OpenSSL import SSL, crypto
+from OpenSSL._util import ffi, lib
 
 from costage.model.errors import UsageError
 from costage.model.striping.tags import Buffer
@@ -80,10 +81,13 @@ class TlsSocket:
         """Read records until `buffer` is full or the socket is empty. Polling misses the rest of a divided record."""
         if self._receive_error:
             raise self._receive_error
-        count, length, receive = 0, len(buffer), self._tls.recv_into
+        count, length, read, handle = 0, len(buffer), lib.SSL_read, self._tls._ssl
         try:
-            while count < length:
-                count += receive(buffer[count:], MAX_TLS_RECORD_SIZE)
+            with ffi.from_buffer(buffer, require_writable=True) as address:
+                while count < length:
+                    # pyOpenSSL's method allocates and copies each record, so it only raises the error of a failure.
+                    size = read(handle, address + count, length - count)
+                    count += size if size > 0 else self._tls.recv_into(buffer[count:], MAX_TLS_RECORD_SIZE)
         except SSL.WantReadError:
             if not count:
                 raise BlockingIOError from None

@@ -12,8 +12,10 @@ from collections.abc import Callable
 
 from OpenSSL import SSL
 
+from costage.model.linux import TCP_NOTSENT_LOWAT
+from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import Buffer
-from costage.protocol.block import cork_socket
+from costage.protocol.block import MIN_UNSENT_LIMIT, cork_socket
 from costage.protocol.tls_socket import TlsSocket
 
 _TLS_HANDSHAKE_BYTE = b"\x16"
@@ -21,6 +23,7 @@ _RECEIVE_SIZE = 16384
 _RECEIVE_BUFFER = memoryview(bytearray(_RECEIVE_SIZE))
 """Only the event loop's thread uses it, within one call."""
 _KEEPALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 30, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCNT: 3}
+_MAX_UNSENT_LIMIT = 9 * BLOCK_SIZE // 8
 _SO_MEMINFO = 55
 _SIOCOUTQNSD = 0x894B
 # SK_MEMINFO_WMEM_ALLOC: the bytes in the queues of the interface.
@@ -40,7 +43,7 @@ class Channel:
         self._buffered = memoryview(b"")
         self._read_waiter: asyncio.Future[None] | None = None
         self._is_polling = False
-        self._low_water_mark = 1
+        self._low_water_mark, self._unsent_limit = 1, MIN_UNSENT_LIMIT
         self._consumer: Callable[[memoryview], int] | None = None
         client_socket.setblocking(False)
         client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
@@ -119,6 +122,13 @@ class Channel:
         """Return `received_bytes` plus the bytes that wait in the kernel."""
         unread_size = fcntl.ioctl(self._descriptor, termios.FIONREAD, bytes(4)) if self.socket.fileno() >= 0 else b""
         return self.received_bytes + int.from_bytes(unread_size, sys.byteorder)
+
+    def fit_unsent_limit(self, reply_length: int) -> None:
+        """Let the kernel take a block without a further wake-up. Once it has started, it cannot be cancelled anyway."""
+        limit = _MAX_UNSENT_LIMIT if reply_length > _MAX_UNSENT_LIMIT // 2 else MIN_UNSENT_LIMIT
+        if limit != self._unsent_limit:
+            self._unsent_limit = limit
+            self.socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, limit)
 
     def wait_writable(self, callback: Callable[[], None]) -> None:
         def handle_writable() -> None:

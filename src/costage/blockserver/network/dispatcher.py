@@ -153,10 +153,9 @@ class Dispatcher:
 
     def _choose_window(self, now: float, flow: Flow[ReplySender]) -> tuple[int, int]:
         """Return the backlog at which `flow` waits, and the most that it sends in one turn."""
-        if flow.priority != Priority.RESERVED and self.scheduler.has_link_limit(flow.site):
-            limit = 2 * MIN_SEND_SIZE
-        else:
-            limit = _MAX_SEND_SIZE
+        limit = _MAX_SEND_SIZE
+        if flow.priority != Priority.RESERVED:
+            limit = int(min(max(self.scheduler.get_link_rate(flow.site) * _WINDOW_TIME, 2 * MIN_SEND_SIZE), limit))
         window = max(2 * MIN_SEND_SIZE, int(self._get_interface_rate() * _WINDOW_TIME))
         # What the kernel holds cannot be cancelled, and delays the keepalives that report a slowdown.
         seems_slow = self._rate_samples[-1] < self._slow_rate and now - self._rate_time < _RATE_LIFETIME

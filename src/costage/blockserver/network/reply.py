@@ -96,6 +96,8 @@ class ReadReply:
         slots = self._find_slots(disk, piece)
         if not self.is_started:
             data_length = self.length if self.extents else self._segments[0][2] - TAGS_SIZE
+            if channel.is_encrypted:
+                channel.fit_unsent_limit(self._tags_length + data_length)
             self._header = REPLY_HEADER.pack(
                 STATUS_OK, self._tags_length, self.request_id, data_length, queue_delay, service_rate
             )

@@ -169,8 +169,9 @@ class ReadScheduler(Generic[Connection]):
     def has_reserved_traffic(self, now: float) -> bool:
         return now - self._reserved_time < ACTIVITY_TIMEOUT
 
-    def has_link_limit(self, site: str) -> bool:
-        return site in self._link_buckets
+    def get_link_rate(self, site: str) -> float:
+        """Return the limit of the unreserved traffic to `site`."""
+        return self._link_buckets[site].rate if site in self._link_buckets else math.inf
 
     def set_link_rates(self, rates: Mapping[str, float], minimum_rate: float) -> None:
         buckets = {site: self._link_buckets.get(site) or TokenBucket(0, _LINK_BURST_TIME) for site in rates}
