@@ -210,6 +210,8 @@ class WorkerSupervisor:
         saves: deque[threading.Thread] = deque()
         # The first task's data loads while the mount starts. The task itself starts only on a mount that works.
         if first_task := self._link.wait_for_task(worker_index):
+            if self._mounts:
+                load_first_blocks(first_task.paths, self._rate)
             with contextlib.suppress(ShareError):
                 self._announce_task(worker_index, first_task)
         self._has_mounted.wait()

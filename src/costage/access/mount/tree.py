@@ -62,9 +62,10 @@ class Tree:
 
     def preload_inputs(self, paths: list[str]) -> None:
         """Like `load_inputs`, but no worker waits for it, and a failure only leaves the work to the lookups."""
-        if paths := [path for path in paths if path not in self._input_entries][:MAX_LOCATE_PATH_COUNT]:
-            with contextlib.suppress(CostageError):
-                request = LocateFiles(paths, self._client.session.site)
+        paths = [path for path in paths if path not in self._input_entries]
+        with contextlib.suppress(CostageError):
+            for start in range(0, len(paths), MAX_LOCATE_PATH_COUNT):
+                request = LocateFiles(paths[start : start + MAX_LOCATE_PATH_COUNT], self._client.session.site)
                 self._record_inputs(self._client.session.call(request, timeout=_CONFIRMATION_TIMEOUT).files)
 
     def _record_inputs(self, files: list[LocatedFile]) -> None:
