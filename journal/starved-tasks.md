@@ -13,14 +13,16 @@ link at 25% of its rate.
 - The worker's meter restarts with its next task. Otherwise that task would inherit a window that is already starved.
 - Narrowing is in the broker. In the agent it would report fewer held workers and then widen within the same grant, onto slots that the broker had given away.
 - The limit for giving up counts starved against finished tasks, and not consecutive starvations, because a restarted agent receives all notices at once.
+- A stopped task counts as exited, so its files left the window and were the first to be evicted. In a full cache the next attempt then waited for the
+  recall window. They now rank as files of a waiting job. Tasks that are lost with their machine still lack this protection.
 - The main benchmark reads only the logs of the runs that count, so a stopped task's waiting is missing from its job's figure. It shows in the makespan.
 
 ## A measured rate is no new contract
 
 A worker's `rate_reduced` notice used to lower the booking for good: 24 s of small opens cut 50 MB/s to 1 kB/s, and another job got the
 link. Restoring the rate on demand would need that bandwidth back from a job that was admitted meanwhile. So the booking now stays whole. The
-cost is reserved bandwidth that a random reader never uses; servers lend it to unreserved readers. Only the broker's `disk_time` notice lowers a
-reservation.
+cost is reserved bandwidth that a random reader never uses; servers lend it to unreserved readers. The broker's own `disk_time` notice, for a job that exceeds its
+site, had the same flaw. It now lowers only the rate against which starvation is judged, and that does not rise again within the attempt.
 
 `--on-revoke continue` committed a plan with the rate 0 and its old `source_rates`, and an agent divided by that rate. Both now change in one record.
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from benchmarks.simulation.outputs import OutputModel
-from costage.model.jobs import JobPlan, JobState, Notice, NoticeKind, find_stop_notice
+from costage.model.jobs import JobPlan, JobState, Notice, NoticeKind, compute_reserved_rate, find_stop_notice
 from costage.model.records import ReplicaState
 from costage.model.state import ClusterState
 from costage.model.tasks import decode_task_set, encode_task_set, list_unfinished_tasks
@@ -115,7 +115,8 @@ class JobRun:
     def advance(self, now: float, duration: float, speed: float) -> None:
         """Run from `now` for `duration`, in which the workers get `speed` of the data rate that they need."""
         speed *= 1 - self.profile.wait_fraction
-        self._starved_time = (self._starved_time + duration) * (speed * self._job.rate < 0.5 * self.plan.rate)
+        reserved_rate = compute_reserved_rate(self.plan.rate, self._state.job_statuses[self._job.job_id].notices)
+        self._starved_time = (self._starved_time + duration) * (speed * self._job.rate < 0.5 * reserved_rate)
         if self._starved_time > self.profile.starvation_timeout and not self._notices:
             self._notices = (Notice(NoticeKind.REVOKED, "starved", f"a worker got {speed:.0%} of its rate"),)
         self._read_size += speed * duration * sum(self.sum_rates().values())

@@ -110,8 +110,8 @@ class Reservations:
     def build_read_claims(self, identity: Identity) -> Claims:
         expires_at = time.time() // _EXPIRY_STEP * _EXPIRY_STEP + CAPABILITY_LIFETIME
         job = self.find_job(identity)
-        if job is None or not (rate := self.build_reservation(job).rate):
+        if job is None or not self.build_reservation(job).rate:
             return Claims(identity.user, expires_at)
         plan = self._state.job_plans[job.job_id]
-        order, total_rate = plan.admission_order, rate * job.worker_count * plan.link_factor
+        order, total_rate = plan.admission_order, plan.rate * job.worker_count * plan.link_factor
         return Claims(identity.user, expires_at, RequestClass.RESERVED_READ, job.job_id, order, total_rate)

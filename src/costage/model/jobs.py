@@ -20,7 +20,7 @@ TASKS_LOST_CODE = "tasks_lost"
 NOT_RESUMABLE_CODE = "not_resumable"
 """The job would have been queued again, but a task that has to run again has had a side effect."""
 RATE_LIMIT_CODE = "disk_time"
-"""The broker's notice with this code lowers the reserved rate. A worker's notice only reports a measured one."""
+"""The broker's notice with this code lowers the rate by which starvation is judged. It leaves the booking whole."""
 NOTICE_PERIOD = 2.0
 """The time from a revocation notice to SIGTERM, in which reads raise `ReservationRevokedError`."""
 

@@ -3,8 +3,11 @@
 import pytest
 
 from costage.broker.jobs.bookings import NARROWING_TIME
+from costage.broker.jobs.reasons import Reason
 from costage.model.jobs import JobState, Notice, NoticeKind, RevokePolicy
 from costage.protocol.service_api import AgentReport, JobReport
+from costage.testbed.topology import Server, Site
+from tests.unit.scheduler.conftest import SERVERS
 
 STARVATION = Notice(NoticeKind.REVOKED, "starved", "a worker waited 10 s")
 
@@ -92,3 +95,31 @@ def test_continuing_job_never_has_source_rates_without_a_rate(create_model):
     job_id = start_job(model, on_revoke=RevokePolicy.CONTINUE)
     model.call(AgentReport("east", 0, jobs=(JobReport(job_id, 0, JobState.RUNNING, notices=(STARVATION,)),)))
     assert (model.state.job_plans[job_id].rate, model.state.job_plans[job_id].source_rates) == (0, {})
+
+
+def test_file_of_a_starved_task_stays_cached_for_the_next_attempt(create_model):
+    sites = Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, SERVERS)
+    model = create_model({"a": 200}, sites=sites)
+    job_id = start_job(model, files_per_task=1, worker_count=4, runtime=2, time_limit=1000)
+    model.advance_until(lambda: job_id in model.runs and model.runs[job_id].running)
+    run = model.runs[job_id]
+    index = min(run.running)
+    run.exited[index] = run.running.pop(index)
+    run._notices = (Notice(NoticeKind.TASK_REVOKED, "starved", "waited 10 s", 10e6, index),)
+    model.advance_until(lambda: len(run.exited) == 200)
+    assert report_end(model, job_id, JobState.REVOKED, reason_code="tasks_lost").state == "queued"
+    model.wait_for_state(job_id, "completed", timeout=20)
+
+
+def test_removal_of_a_site_repeats_no_task_with_a_side_effect(create_model):
+    model = create_model({"a": 20})
+    job_id = start_job(model, site="any", files_per_task=1, uses_shared_directory=True)
+    model.advance(5)
+    model.remove_site(model.get_job(job_id).site)
+    assert model.wait_for_state(job_id, "failed").reason_code == "not_resumable"
+
+
+def test_completed_job_cannot_be_queued_again(create_model):
+    model = create_model({"a": 20})
+    with pytest.raises(ValueError, match="from completed to queued"):
+        model.core.scheduler._lifecycle.requeue_job(model.run_job("/data/a").id, Reason("retry", ""))

@@ -88,6 +88,7 @@ def test_job_that_exceeds_the_disks_is_told_its_deliverable_rate_before_it_starv
     assert (notice.kind, notice.rate) == ("rate_reduced", pytest.approx(1.44e9 / 50 / 10, rel=0.2))
     [notice] = disk_model.wait_for_state(submit_reader(disk_model, 50), "running").notices
     assert (notice.kind, notice.rate) == ("rate_reduced", pytest.approx(1.44e9 / 50 / 10))
+    assert [plan.rate for plan in disk_model.state.job_plans.values()] == [10e6]
 
 
 @pytest.mark.parametrize("stopped_count", [19, 20])

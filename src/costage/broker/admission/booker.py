@@ -181,7 +181,7 @@ class Booker:
         self.lifecycle.add_notices(self.timeline.now, booking.job.job_id, [notice])
 
     def limit_rate(self, booking: Booking, proposal: Proposal) -> None:
-        """Lower the job's rate, with a notice, if its mounts or the disks of `proposal` cannot deliver it."""
+        """Tell the job if its mounts or the disks of `proposal` cannot deliver its rate. Its booking stays whole."""
         spec = booking.job.spec
         rate, cause = self.costs.compute_deliverable_rate(proposal), "at its command's measured cost, the disks give"
         if spec.read_fraction and needs_mount(spec.command) and spec.read_fraction * MAX_MOUNT_SPAN_RATE < rate:
@@ -191,7 +191,6 @@ class Booker:
             text = f"{cause} each worker at most {format_rate(rate)}"
             notice = Notice(NoticeKind.RATE_REDUCED, RATE_LIMIT_CODE, text, rate)
             self.lifecycle.add_notices(self.timeline.now, booking.job.job_id, [notice])
-            self.lifecycle.table.commit_plan(booking, replace(booking.plan, rate=rate))
 
     def launch_job(self, booking: Booking, decision: Decision) -> None:
         now = self.timeline.now

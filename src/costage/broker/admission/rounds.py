@@ -190,7 +190,9 @@ class PlanningRound:
                     job_input = self._table.inputs.get_input(job_id)
                     sites = [booking.plan.site] if booking else self._feasibility.list_sites(job.site)
                     queue[job_id] = (
-                        job_input.file_ids[self._table.find_needed_files(job_input)],
+                        job_input.file_ids[
+                            self._table.find_needed_files(job_input) | self._table.find_starved_files(job_input)
+                        ],
                         self._index.build_mask(sites),
                     )
                 file_count, max_size = file_count + len(job.file_ids), max(max_size, job.total_size)

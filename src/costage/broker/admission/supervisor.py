@@ -32,6 +32,7 @@ from costage.model.jobs import (
     Notice,
     NoticeKind,
     RevokePolicy,
+    compute_reserved_rate,
 )
 from costage.model.tasks import get_unfinished_tasks, subtract_task_set
 from costage.model.units import format_duration, format_rate, format_size
@@ -67,7 +68,10 @@ class Replanner:
             return
         if self._leave_closed_site(now, booking):
             return
-        if booking.plan.rate == booking.job.rate and booker.costs.is_newly_measured(now, booking):
+        notices = self._context.state.job_statuses[booking.job.job_id].notices
+        if compute_reserved_rate(booking.job.rate, notices) == booking.job.rate and booker.costs.is_newly_measured(
+            now, booking
+        ):
             booker.limit_rate(booking, booking.proposal)
         is_missing = booking.proposal.find_missing_files(self._index)
         if (missing_count := int(is_missing.sum())) != booking.missing_count:

@@ -12,7 +12,7 @@ from costage.broker.context import BrokerContext
 from costage.broker.jobs.inputs import JobInput, JobInputs
 from costage.broker.storage.space import Integers
 from costage.model.jobs import Job, JobPlan, TaskGrant, find_stop_notice
-from costage.model.tasks import count_tasks, get_unfinished_tasks, subtract_task_set, unite_task_sets
+from costage.model.tasks import count_tasks, encode_task_set, get_unfinished_tasks, subtract_task_set, unite_task_sets
 from costage.protocol.service_api import JobReport
 
 NARROWING_TIME = 60.0
@@ -156,6 +156,16 @@ class BookingTable:
         has_failed = np.isin(job_input.file_ids, list(failures)) & (self._index.sealed[job_input.file_ids] == 0)
         is_runnable = job_input.find_covered_tasks(~has_failed) & (job_input.sum_by_task(is_unread) > 0)
         return job_input.expand_tasks(is_runnable) if has_failed.any() else is_unread
+
+    def find_starved_files(self, job_input: JobInput) -> Booleans:
+        """Return the files of the stopped tasks, which the next attempt reads."""
+        notices = self._context.state.job_statuses[job_input.job.job_id].notices
+        indexes = [notice.task_index for notice in notices if notice.task_index is not None]
+        if not (indexes and job_input.job.spec.files_per_task):
+            return np.zeros(len(job_input.file_ids), np.bool_)
+        return _select_task_files(
+            job_input, encode_task_set(set(indexes).intersection(range(count_tasks(job_input.job))))
+        )
 
     def find_unread_files(self, job_input: JobInput) -> Booleans:
         """The worker of a share may read any file of the dataset, but a task reads only its own."""

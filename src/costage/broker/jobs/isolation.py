@@ -60,7 +60,9 @@ def release_removed_sites(context: BrokerContext, lifecycle: JobLifecycle, now: 
             continue
         reason = Reason("site_removed", f"the site {site} of job {job_id} was removed from the cluster")
         is_movable = status.started_at is None or (job.spec.files_per_task and list_unfinished_tasks(job, status))
-        if job.site == ANY_SITE and job.spec.kind is not JobKind.RESERVE and is_movable:
-            lifecycle.requeue_job(job_id, reason)
-        else:
+        if job.site != ANY_SITE or job.spec.kind is JobKind.RESERVE or not is_movable:
             lifecycle.end_job(now, job_id, JobState.REVOKED if plan else JobState.REFUSED, reason)
+        elif refusal := lifecycle.find_requeue_refusal(job, reason):
+            lifecycle.end_job(now, job_id, JobState.FAILED, refusal)
+        else:
+            lifecycle.requeue_job(job_id, reason)

@@ -27,7 +27,6 @@ from costage.model.jobs import (
     Notice,
     NoticeKind,
     RevokePolicy,
-    compute_reserved_rate,
     find_stop_notice,
 )
 from costage.model.state import Change
@@ -48,6 +47,18 @@ MAX_NOTICE_COUNT = 32
 _MAX_NAMED_FILE_COUNT = 10
 _LAST_SAVE_TIMEOUT = 30.0
 _NO_REASON = Reason("", "")
+_ENDS = {JobState.COMPLETED, JobState.FAILED, JobState.CANCELLED}
+TRANSITIONS = {
+    JobState.QUEUED: {JobState.ADMITTED, JobState.REFUSED, *_ENDS},
+    JobState.ADMITTED: {JobState.RUNNING, JobState.QUEUED, JobState.REVOKED, *_ENDS},
+    JobState.RUNNING: {JobState.QUEUED, JobState.REVOKED, *_ENDS},
+    JobState.COMPLETED: set(),
+    JobState.FAILED: {JobState.QUEUED},
+    JobState.REFUSED: {JobState.QUEUED},
+    JobState.REVOKED: {JobState.QUEUED},
+    JobState.CANCELLED: {JobState.QUEUED},
+}
+"""By state, those that may follow. Only a restore, which runs without a broker, bypasses this table."""
 
 
 class JobLifecycle:
@@ -77,6 +88,8 @@ class JobLifecycle:
 
     def _set_state(self, job_id: int, state: JobState, reason: Reason, **fields: object) -> None:
         status = self._statuses[job_id]
+        if state is not status.state and state not in TRANSITIONS[status.state]:
+            raise ValueError(f"invalid transition of job {job_id} from {status.state} to {state}")
         self._context.apply(replace(status, state=state, reason_code=reason.code, reason=reason.text, **fields))
 
     def unblock_job(self, job: Job) -> None:
@@ -169,24 +182,16 @@ class JobLifecycle:
 
     def revoke_job(self, now: float, job_id: int, reason: Reason) -> None:
         self.add_notices(now, job_id, [Notice(NoticeKind.REVOKED, *reason)])
-        self._apply_notices(now, self._bookings[job_id])
+        self._apply_revocation(now, self._bookings[job_id])
 
-    def _apply_notices(self, now: float, booking: Booking) -> None:
-        job_id = booking.job.job_id
-        notice = self.get_revocation(job_id)
-        if notice is None:
-            self._reduce_rate(booking, compute_reserved_rate(booking.job.rate, self._statuses[job_id].notices))
+    def _apply_revocation(self, now: float, booking: Booking) -> None:
+        if not (notice := self.get_revocation(booking.job.job_id)):
             return
-        reason = Reason(notice.reason_code, notice.reason)
         if booking.started_at is not None and not self.is_stopping(booking):
-            self._reduce_rate(booking, 0.0)
+            if booking.plan.rate:  # It continues at best effort.
+                self.table.commit_plan(booking, replace(booking.plan, rate=0.0, source_rates={}))
         elif not self._has_workers(booking):
-            self.end_attempt(now, booking, JobState.REVOKED, reason)
-
-    def _reduce_rate(self, booking: Booking, rate: float) -> None:
-        if rate < (plan := booking.plan).rate:
-            source_rates = {source: each * rate / plan.rate for source, each in plan.source_rates.items() if rate}
-            self.table.commit_plan(booking, replace(plan, rate=rate, source_rates=source_rates))
+            self.end_attempt(now, booking, JobState.REVOKED, Reason(notice.reason_code, notice.reason))
 
     def end_attempt(self, now: float, booking: Booking, state: JobState, reason: Reason) -> None:
         """Release a booking that has no workers any more, and requeue or end its job."""
@@ -205,14 +210,21 @@ class JobLifecycle:
             and not self._has_finished_all_tasks(job.job_id)
         )
         # This looks up outputs, so it may raise, which it must not once the booking is gone.
-        reopened = reopen_unknown_writers(self._context.namespace, job, status) if should_requeue else status
+        refusal = self.find_requeue_refusal(job, reason) if should_requeue else None
         self.release_booking(now, job.job_id)
-        if should_requeue and (refusal := find_rerun_refusal(job, status, get_unfinished_tasks(job, reopened))):
-            self.end_job(now, job.job_id, JobState.FAILED, Reason(NOT_RESUMABLE_CODE, f"{reason.text}; {refusal}"))
+        if refusal:
+            self.end_job(now, job.job_id, JobState.FAILED, refusal)
         elif should_requeue:
             self.requeue_job(job.job_id, reason)
         else:
             self.end_job(now, job.job_id, state, reason)
+
+    def find_requeue_refusal(self, job: Job, reason: Reason) -> Reason | None:
+        """Return why the job fails instead of being queued again for `reason`."""
+        status = self._statuses[job.job_id]
+        reopened = reopen_unknown_writers(self._context.namespace, job, status)
+        refusal = find_rerun_refusal(job, status, get_unfinished_tasks(job, reopened))
+        return Reason(NOT_RESUMABLE_CODE, f"{reason.text}; {refusal}") if refusal else None
 
     def handle_job_report(self, now: float, site: str, report: JobReport) -> None:
         booking, job_id = self._bookings.get(report.job_id), report.job_id
@@ -237,7 +249,7 @@ class JobLifecycle:
         elif is_running:
             if site == booking.plan.site and not self._statuses[job_id].is_launched:
                 self._context.apply(replace(self._statuses[job_id], is_launched=True))
-            self._apply_notices(now, booking)
+            self._apply_revocation(now, booking)
 
     def _record_end(self, now: float, booking: Booking, report: JobReport, runtime: float) -> None:
         state, reason = report.state, Reason(report.reason_code, report.reason)
