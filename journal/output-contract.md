@@ -30,6 +30,8 @@ Three things still look at a name, and none decides a result. `ls`, `du` and `tr
 for each file would take a minute for 1,000 outputs, and for other programs the cached entry could be stale. The `finally` clause of `ak.to_parquet` counts as its `with`
 block. The copy of a file with the sticky bit is recognized by its size, and stays incomplete. Removing the last two would only let more partial files pass.
 
+`cp` still fails with `EEXIST` if another task saves the name between its `stat` and its `open`, as on any file system: the kernel answers that itself.
+
 If a recovery has lost a job's record, its files can be read by name, as before: no task is known to be unfinished.
 
 ## What became of the open faults

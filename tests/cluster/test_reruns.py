@@ -121,8 +121,12 @@ def test_tasks_may_copy_equal_bytes_to_one_name(testbed, tmp_path, submit_job, d
     assert read_output(testbed, f"{directory}/config") == (b"131\n", True)
 
 
-def test_bytes_with_the_same_adler32_are_not_equal(testbed, submit_job, directory):
-    job_id = submit_job("[ {index} = 0 ] && echo 131 > sum || echo 212 > sum", files_per_task=1)
+@pytest.mark.parametrize(
+    "command", ["cat $local > sum", "costage put $local $directory/sum", "costage put - $directory/sum < $local"]
+)
+def test_bytes_with_the_same_adler32_are_not_equal(testbed, submit_job, command):
+    script = f"local=$TMPDIR/sum; echo $((131 + 81 * {{index}})) > $local; {command} || true"
+    job_id = submit_job(script, files_per_task=1)
     assert wait_for_job(testbed, job_id).reason_code == "output_failed"
 
 
