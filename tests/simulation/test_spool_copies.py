@@ -1,5 +1,7 @@
 """A last replica is evicted because a spool keeps its file, and then a fault strikes the spool or the broker."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -10,10 +12,22 @@ from costage.mover.scheduler import DriveScheduler
 from costage.protocol.job_api import SubmitJob
 from tests.simulation.scenarios import FILE_SIZE, LOST_TIMEOUT, RECALL_WINDOW, USER, advance_until, get_agent
 from tests.simulation.simulator.clients import Client
+from tests.simulation.simulator.faults import FaultInjector
 from tests.simulation.simulator.invariants import InvariantError
 from tests.simulation.simulator.kernel import Task
 
 SHARED_IDS, OTHER_IDS = range(4), range(4, 8)
+FAULT_NAMES = [
+    "crash",
+    "pause",
+    "mute_peer",
+    "empty_disk",
+    "old_disk",
+    "drive_failure",
+    "late_requests",
+    "message_errors",
+    "etcd_outage",
+]
 BLOCK_COUNT = (len(SHARED_IDS) + len(OTHER_IDS)) * FILE_SIZE // BLOCK_SIZE
 
 
@@ -99,6 +113,23 @@ def test_files_of_a_lost_spool_are_recalled_within_their_window(scenario, downti
     scenario.mover.replace_disk(scenario.mover.create_disk())
     restart_process(scenario.cluster, scenario.mover, downtime)
     assert scenario.finish() == len(file_ids) * FILE_SIZE // BLOCK_SIZE > 0
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_promises_hold_with_faults_during_evictions_to_the_spool(scenario, seed):
+    cluster, duration = scenario.cluster, 12.0
+    cluster.kernel.random.seed(seed)
+    start_time = cluster.kernel.now
+    faults = FaultInjector(cluster, cluster.kernel.now + duration)
+    faults.schedule_faults(duration, FAULT_NAMES)
+    cluster.kernel.advance_time(cluster.kernel.random.uniform(0, duration / 2))
+    submit_job(cluster, OTHER_IDS, "east")
+    advance_until(
+        cluster, lambda: cluster.kernel.now > start_time + duration and all(each.is_done for each in faults.tasks)
+    )
+    cluster.start_process(get_agent(cluster, "west"))
+    cluster.kernel.advance_time(math.ceil(cluster.kernel.now) - cluster.kernel.now)  # Convergence counts whole seconds.
+    cluster.wait_for_convergence()
 
 
 @pytest.fixture
