@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from costage.model.records import FileInfo
-from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
+from costage.model.striping.geometry import BLOCK_SIZE, count_blocks, get_block_extent
 from costage.model.striping.tags import TAGS_SIZE
 from costage.mover.spool import RecallSpool, SpoolDamagedError
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError, open_drive
@@ -138,3 +138,18 @@ def test_spare_files_are_bounded_and_yield_to_a_file_that_needs_their_space(tmp_
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=0) if spare_path.exists() else usage)
     spool.recall_file(files[0], drive, lambda: None)
     assert spool.list_sizes() == {0: files[0].size}
+
+
+async def test_damaged_block_within_a_batch_fails_only_its_own_read(tmp_path, files, drive):
+    spool, file = RecallSpool(tmp_path / "spool", CAPACITY), files[0]
+    spool.recall_file(file, drive, lambda: None)
+    with next(tmp_path.glob("spool/*.data")).open("r+b") as data_file:
+        data_file.seek(get_block_extent(file.size, 2)[0])
+        data_file.write(bytes(100))
+    reader = spool.open_file(file)
+    for number in (0, 1, 3, 0):
+        assert (await reader.read_block(number)).data == generate_content(
+            file.path, *get_block_extent(file.size, number)
+        )
+    with pytest.raises(SpoolDamagedError, match="block 2 "):
+        await reader.read_block(2)

@@ -56,8 +56,7 @@ def idle_hasher(monkeypatch):
 def recall_file(spool, file, drive=None, handle_block=lambda block: None):
     """Return the size of the tape read."""
     spool.recall_file(file, drive := drive or Drive(), lambda: None, None, handle_block)
-    reader = spool.open_file(file)
-    assert b"".join(reader.load_block(number).data for number in range(count_blocks(SIZE))) == CONTENT
+    assert b"".join(block.data for block in spool.open_file(file).load_blocks(0, count_blocks(SIZE))) == CONTENT
     return drive.read_size
 
 

@@ -9,7 +9,6 @@ import weakref
 TCP_NOTSENT_LOWAT = 25
 _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434
 """The same on all architectures. glibc wraps them only since 2.36."""
-_RWF_NOWAIT = 8
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
@@ -54,12 +53,6 @@ def open_pidfd(process_id: int) -> int:
 def send_pidfd_signal(descriptor: int, signal_number: int) -> None:
     """Like `signal.pidfd_send_signal`."""
     call_libc("syscall", *map(ctypes.c_long, (_SYS_PIDFD_SEND_SIGNAL, descriptor, signal_number, 0, 0)))
-
-
-def read_without_waiting(descriptor: int, buffer: memoryview | bytearray, offset: int) -> int:
-    """Like `os.preadv` with RWF_NOWAIT: read from the page cache into a non-empty `buffer`, or raise an OSError."""
-    vector = (ctypes.c_size_t * 2)(ctypes.addressof(ctypes.c_char.from_buffer(buffer)), len(buffer))
-    return call_libc("preadv2", descriptor, vector, 1, ctypes.c_int64(offset), _RWF_NOWAIT)
 
 
 def _get_cached_status(path: str) -> tuple[int, ...]:

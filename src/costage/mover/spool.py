@@ -22,9 +22,9 @@ from typing import NamedTuple
 
 from costage.model.durable import sync_directory
 from costage.model.errors import IntegrityError
-from costage.model.linux import populate_page_cache, read_without_waiting
+from costage.model.linux import populate_page_cache
 from costage.model.records import FileInfo
-from costage.model.striping.geometry import BLOCK_SIZE, get_block_extent, get_block_size
+from costage.model.striping.geometry import BLOCK_SIZE, count_blocks, get_block_extent, get_block_size
 from costage.model.striping.tags import TAGS_SIZE, TaggedBlock, verify_block
 from costage.model.units import format_size
 from costage.mover.spool_writer import SpoolPaths, SpoolWriter
@@ -41,6 +41,7 @@ MAX_TRUNCATION_SIZE = 256 * BLOCK_SIZE
 """Freeing page cache takes about 0.2 s/GB, during which the drive's buffer fills."""
 _ALLOCATION_SIZE, _ALLOCATION_DISTANCE = 8 * BLOCK_SIZE, 256 * BLOCK_SIZE
 """Threads allocate new page cache ahead of the drive, because that takes up to 4 s/GB in a virtual machine."""
+_READ_BLOCK_COUNT = 8
 SHORTAGE_TIMEOUT = 60.0
 """After a file did not fit on the disk, the spool is out of service until it would fit, but at most this long."""
 
@@ -56,16 +57,14 @@ class SpoolDamagedError(IntegrityError):
     """A verified spool file is missing, unreadable, or no longer matches its tags."""
 
 
-def _read_into(descriptor: int, buffer: memoryview, offset: int) -> int:
-    return os.preadv(descriptor, [buffer], offset)
-
-
 class SpoolReader:
     """Reads a spool file, also after its deletion. Garbage collection closes it, after the last read."""
 
     def __init__(self, file: FileInfo, paths: SpoolPaths) -> None:
         self._file = file
         self._descriptors: list[int] = []
+        self._loaded_blocks: dict[int, TaggedBlock] = {}
+        self._next_number = 0
         try:
             for path in (paths.data, paths.tags):
                 self._descriptors.append(os.open(path, os.O_RDONLY))
@@ -74,24 +73,36 @@ class SpoolReader:
             raise SpoolDamagedError(f"the spool file of {file.path} is missing: {error}") from None
 
     async def read_block(self, number: int) -> TaggedBlock:
-        # The block is nearly always in the page cache, and a thread would cost more than the copy.
-        with contextlib.suppress(SpoolDamagedError):
-            return self.load_block(number, read_without_waiting)
-        return await asyncio.to_thread(self.load_block, number)
-
-    def load_block(self, number: int, read_into: Callable[[int, memoryview, int], int] = _read_into) -> TaggedBlock:
-        data_descriptor, tags_descriptor = self._descriptors
-        offset, length = get_block_extent(self._file.size, number)
-        (data, view), tags = allocate_bytes(length), bytearray(TAGS_SIZE)
-        try:
-            read_size = read_into(data_descriptor, view, offset)
-            read_into(tags_descriptor, memoryview(tags), number * TAGS_SIZE)
-        except OSError as error:
-            raise SpoolDamagedError(f"cannot read the spool file of {self._file.path}: {error}") from None
-        block = TaggedBlock(number, data, bytes(tags))
-        if read_size < length or not verify_block(self._file.content_id, block):
-            raise SpoolDamagedError(f"block {number} of the spool file of {self._file.path} does not match its tag")
+        """Consecutive blocks are loaded together. An earlier block, which a straggler needs again, is loaded alone."""
+        if block := self._loaded_blocks.pop(number, None):
+            return block
+        count = _READ_BLOCK_COUNT if number >= self._next_number else 1
+        block, *later_blocks = await asyncio.to_thread(self.load_blocks, number, count)
+        if later_blocks:
+            self._loaded_blocks = {each.number: each for each in later_blocks}
+            self._next_number = later_blocks[-1].number + 1
         return block
+
+    def load_blocks(self, first_number: int, max_count: int) -> list[TaggedBlock]:
+        """Return consecutive blocks that match their tags, or raise `SpoolDamagedError` if the first does not."""
+        (data_descriptor, tags_descriptor), file = self._descriptors, self._file
+        numbers = range(first_number, min(first_number + max_count, count_blocks(file.size)))
+        buffers = [allocate_bytes(get_block_extent(file.size, number)[1]) for number in numbers]
+        try:
+            offset = first_number * get_block_size(file.size)
+            remaining_size = os.preadv(data_descriptor, [view for _, view in buffers], offset)
+            tags = os.pread(tags_descriptor, len(numbers) * TAGS_SIZE, first_number * TAGS_SIZE)
+        except OSError as error:
+            raise SpoolDamagedError(f"cannot read the spool file of {file.path}: {error}") from None
+        blocks = []
+        for index, (data, _) in enumerate(buffers):
+            block = TaggedBlock(numbers[index], data, tags[index * TAGS_SIZE : (index + 1) * TAGS_SIZE])
+            if (remaining_size := remaining_size - len(data)) < 0 or not verify_block(file.content_id, block):
+                break
+            blocks.append(block)
+        if not blocks:
+            raise SpoolDamagedError(f"block {first_number} of the spool file of {file.path} does not match its tag")
+        return blocks
 
 
 def _allocate_pages(path: Path, offset: int) -> None:
@@ -266,7 +277,7 @@ class RecallSpool:
         with contextlib.suppress(SpoolDamagedError, OSError):
             # In this order, since the tags replace the length record.
             if paths.read_length() < offset + length or paths.tags.stat().st_size >= (number + 1) * TAGS_SIZE:
-                return bytes(self.open_file(file).load_block(number).data)
+                return bytes(self.open_file(file).load_blocks(number, 1)[0].data)
             with paths.data.open("rb") as data_file:
                 return os.pread(data_file.fileno(), length, offset)
         return b""
