@@ -20,8 +20,8 @@ MAX_MOUNT_RATE = 50e6
 MOUNT_PREFIX = "costage-mount-"
 UNMOUNT_TIMEOUT = 5.0
 _POLL_INTERVAL = 0.005
-_MALLOC_TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x4000000:glibc.malloc.mmap_threshold=0x2000000"
-"""Keep freed blocks, in huge pages. Returning them to the kernel holds the GIL for several ms, while readers wait."""
+_MALLOC_TUNABLES = "glibc.malloc.top_pad=0x4000000:glibc.malloc.mmap_threshold=0x2000000"
+"""Keep freed blocks. Returning them to the kernel holds the GIL for several ms, while readers wait."""
 
 
 class Mount:
