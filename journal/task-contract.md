@@ -42,6 +42,9 @@ A replaced file always moves to `costage-JOB.before/`, also with one writer: a s
 - **Linked files.** A change of size or time fails a task, also if the task made it, since nothing tells who wrote. So a job that overwrites large
   results of an earlier job in place fails with that reason. A file that the job's own return has replaced is exempt, or a rerun of any analysis that
   unlinks first, as ROOT does, would fail. A missing original is no change: the site may not share the directory, and a reader gets `ENOENT`.
+  The first version failed every task, so one growing log or database in the directory failed jobs that never opened it: two of our own tests did. Each link now
+  starts with the access time 0, which the kernel sets when anything follows or reads it, and an unused link is exempt. A probe link tells whether the file system
+  does that; otherwise every link counts as used. A read through a read-only bind mount of the copy sets no access time, and is missed.
 - **`{file}` runs with `--output`** still fail on an overwrite, because an output has one name. Without `--output`, each run's changed files are copied, since the next run
   may truncate them. `printf 1 > h; printf 12 > h` looks like an append, so the last 64 small files get a private mapping, which a truncation discards.
 - **Snapshots** are encrypted with a key derived from their content, and the key is kept in the encrypted environment. A random key would store

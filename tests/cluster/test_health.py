@@ -119,7 +119,10 @@ def test_page_shows_a_slow_disk_a_partition_and_a_job_that_stopped_reading(testb
     testbed.faults.slow_disk("server-east-0", 0.1)
 
     def watch_page():
-        client, options = costage.Client(), {"rate": "100kB/s", "time": "10m", "directory": tmp_path}
+        client, options = (
+            costage.Client(),
+            {"rate": "100kB/s", "time": "10m", "directory": tmp_path, "shared_directory": True},
+        )
         with open_browser() as browser:
 
             def wait_for_page(**patterns):

@@ -1,5 +1,6 @@
 """Without `--output`, each task runs in its own copy of the submit directory, and its changes return."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -258,13 +259,35 @@ def test_task_fails_if_a_linked_file_changes(tmp_path, change, output_globs):
     assert caught.value.reason_code == "input_changed" and not job.outputs and not (job.source / "h").exists()
 
 
-def test_task_with_output_does_not_start_after_an_edit_of_a_linked_file(tmp_path):
-    job = LocalJob(tmp_path, "seq 99 > large; touch -d yesterday large")
+@pytest.mark.parametrize("records_accesses", [True, False])
+@pytest.mark.parametrize(
+    ("script", "uses_link"),
+    [
+        ("ls", False),
+        ("cat large", True),
+        ("cat {source}/large", True),
+        ("mv large l; cat l", True),
+        ("cp -P l* c", True),
+    ],
+)
+def test_edit_of_a_linked_file_fails_each_task_that_may_have_used_it(
+    tmp_path, monkeypatch, script, uses_link, records_accesses
+):
+    job = LocalJob(
+        tmp_path, "seq 99 > large; touch -d yesterday large; cd ..; ln -s . link; touch -had @0 link; ls link/"
+    )
+    if not records_accesses:
+        monkeypatch.setattr(private_directory, "_records_link_accesses", lambda _: False)
+    is_unused = not uses_link and records_accesses and (tmp_path / "link").lstat().st_atime > 0
     job.take_snapshot([], ["h"])
+    # The second task reuses the directory in which the first has followed the link.
+    script = f"if test {{index}} = 0; then cat large; else {script.replace('{source}', str(job.source))}; fi > h"
+    runner = job.create_runner(script, output_globs=("h",))
+    job.commit_task(job.start_task(runner, 0))
     (job.source / "large").write_text(LARGE_TEXT.replace("1", "2"))
-    with pytest.raises(ShareError, match="'large' has changed"):
-        job.run_tasks(f"touch {tmp_path}/started h", output_globs=("h",))
-    assert not (tmp_path / "started").exists()
+    with contextlib.nullcontext() if is_unused else pytest.raises(ShareError, match="'large' has changed"):
+        job.commit_task(job.start_task(runner, 1))
+    assert (1 in job.outputs) == is_unused
 
 
 @pytest.mark.parametrize(

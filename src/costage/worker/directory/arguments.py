@@ -33,7 +33,7 @@ class PathTranslator:
             self._embedded_path = re.compile(rf"{_PATH_START}(?:(?:{roots})(?:/[\w@./-]*|{_PATH_END})|{_PLAIN_PATH})")
 
     def _find_name(self, text: str) -> str | None:
-        """Return the name of the path `text` in the copy, unless it is outside or leads through a link."""
+        """Return the name of the path `text` in the copy, unless it is outside or behind an unchecked link."""
         if not (path := Path(text)).is_absolute() or self._original == Path("/"):
             return None
         root = self._original
@@ -44,7 +44,8 @@ class PathTranslator:
             return None
         name, entries = path.relative_to(root), self._directory.entries
         links = (entries[str(part)] for part in (name, *name.parents) if str(part) in entries)
-        return None if any(stat.S_ISLNK(link.mode) and os.path.isabs(link.data) for link in links) else str(name)
+        targets = (link.data for link in links if stat.S_ISLNK(link.mode) and link.linked_size is None)
+        return None if any(map(os.path.isabs, targets)) else str(name)
 
     def _translate_path(self, text: str) -> str:
         if (name := self._find_name(text)) is None:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from costage.client.snapshots import DirectorySnapshot, SnapshotEntry
+from costage.model.paths import STATE_PREFIX
 from costage.worker.directory.neighbors import MAX_DEPTH, list_neighbor_links
 from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
@@ -44,6 +45,21 @@ def _get_content_version(status: os.stat_result) -> tuple[int, ...]:
 
 def _get_copied_mode(entry: SnapshotEntry) -> int:
     return entry.mode & 0o777 | stat.S_IRUSR
+
+
+def _clear_access_time(link_path: str | Path) -> None:
+    os.utime(link_path, ns=(0, os.lstat(link_path).st_mtime_ns), follow_symlinks=False)
+
+
+def _records_link_accesses(directory: Path) -> bool:
+    """Return whether following a link sets its access time there. With `noatime` and on NFS it does not."""
+    (link_path := directory / f"{STATE_PREFIX}probe").symlink_to(".")
+    try:
+        _clear_access_time(link_path)
+        link_path.stat()
+        return bool(link_path.lstat().st_atime_ns)
+    finally:
+        link_path.unlink()
 
 
 class PrivateDirectory:
@@ -91,6 +107,8 @@ class PrivateDirectory:
             os.mkdir(path)
         elif stat.S_ISLNK(entry.mode):
             os.symlink(entry.data, path)
+            if entry.linked_size is not None:
+                _clear_access_time(path)
         else:
             with open(path, "xb") as file:
                 os.fchmod(file.fileno(), _get_copied_mode(entry))
@@ -138,7 +156,9 @@ class PrivateDirectory:
             raise OSError(f"{self.path} was replaced, or has another mode")
         unchanged_names, self.unwritten_names, mirrors = set(), set(), self._list_changed_mirrors()
         for name, status in self._walk_entries(mirrors):
-            if self._matches_version(name, status):
+            if self._matches_version(name, status) and not (
+                self.entries[name].linked_size is not None and status.st_atime_ns
+            ):
                 unchanged_names.add(name)
             elif stat.S_ISDIR(status.st_mode):
                 remove_tree(self.path / name)
@@ -205,7 +225,10 @@ class PrivateDirectory:
         return entry is not None and not stat.S_ISDIR(entry.mode)
 
     def list_changed_originals(self) -> list[str]:
-        """Return the linked files that differ from the snapshot's record. A program that opens a missing one fails."""
+        """Return the linked files that differ from the snapshot's record, unless the task cannot have used their links.
+
+        A missing one does not count, because a program that opens it gets an error.
+        """
         names = []
         for name, entry in self.entries.items():
             if entry.linked_size is not None:
@@ -213,7 +236,9 @@ class PrivateDirectory:
                     status = os.stat(entry.data)
                     if (status.st_size, status.st_mtime_ns) != (entry.linked_size, entry.modified_at):
                         names.append(name)
-        return names
+        if not (names and _records_link_accesses(self.path)):
+            return names
+        return [name for name in names if not self.has_version(name) or (self.path / name).lstat().st_atime_ns]
 
 
 def raise_if_changed(names: Collection[str], remedy: str) -> None:

@@ -49,7 +49,6 @@ class PublishingWorkspace(PrivateWorkspace):
         self._copied_matches = CopiedMatches(directory, self._globs)
 
     def iterate_runs(self, run_count: int) -> Generator[int, None, None]:
-        self._check_originals()
         with self._copied_matches.watch_files():
             yield from self._iterate_checked_runs(run_count) if run_count > 1 else range(run_count)
         self._check_originals()

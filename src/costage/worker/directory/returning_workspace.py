@@ -58,7 +58,6 @@ class ReturningWorkspace(PrivateWorkspace):
         run_path.symlink_to(directory.path.relative_to(run_path.parent))
 
     def iterate_runs(self, run_count: int) -> Generator[int, None, None]:
-        self._check_originals()
         yield from self._iterate_versioned_runs(run_count) if run_count > 1 else range(run_count)
         self._check_originals()
 
