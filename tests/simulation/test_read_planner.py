@@ -129,6 +129,18 @@ def test_scan_leaves_a_slow_disk_that_has_dropped_its_loaded_run(runs):
     scan_blocks(simulator, [(number, runs) for number in range(8)], slow_down_disk)
 
 
+def test_reports_of_a_general_slowdown_move_no_further_loads():
+    simulator = ReadSimulator({"east": 10})
+    read, moved_counts = simulator.create_read()[0], []
+    for number in range(8):
+        simulator.planner.load_blocks(0.0, read, dict.fromkeys(range(16), 1.0))
+        simulator.planner.take_commands()
+        simulator.planner.handle_rate_report(0.0, simulator.get_server(number), 1e6)
+        moved_counts.append(len(simulator.planner.take_commands().cancellations))
+    simulator.planner.handle_rate_report(0.0, simulator.get_server(0), 100e6)
+    assert moved_counts == [1, 1, 0, 0, 0, 0, 0, 0] and not simulator.planner.take_commands().requests
+
+
 def test_rate_report_moves_pending_loads_to_parity_before_any_reply():
     simulator = ReadSimulator({"east": 10})
     read, straggler = simulator.create_read()[0], simulator.get_server(3)

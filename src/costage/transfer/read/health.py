@@ -5,9 +5,10 @@ server, a slow interface or a congested link.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from costage.model.errors import CostageError
+from costage.model.striping.geometry import MAX_PARITY_COUNT
 from costage.protocol.block import SLOW_RATE_FRACTION
 
 _INITIAL_RATE = 200e6
@@ -22,6 +23,12 @@ class SiteHealth:
     delay: float = 0.0
     """The mean lateness and backlog of its servers. No choice among them avoids it, so it causes no failover."""
     avoided_until: float = -math.inf
+    servers: list["ServerHealth"] = field(default_factory=list)
+
+    @property
+    def has_general_slowdown(self) -> bool:
+        """Whether too many servers are slow for parity to replace them, as when their machines lack CPU time."""
+        return sum(server.is_slow for server in self.servers) > max(MAX_PARITY_COUNT, len(self.servers) / 4)
 
     def record_delay(self, delay: float) -> None:
         self.delay += _DELAY_SMOOTHING * (delay - self.delay)
@@ -46,6 +53,11 @@ class ServerHealth:
     @property
     def is_slow(self) -> bool:
         return self.rate < SLOW_RATE_FRACTION * self.configured_rate
+
+    def record_rate(self, service_rate: float) -> bool:
+        """Return whether to plan again. Doing so for each report of a general slowdown would stall the reader."""
+        was_slow, self.rate = self.is_slow, service_rate or self.rate
+        return self.is_slow != was_slow and not self.site.has_general_slowdown
 
     def get_cost(self, now: float, is_loaded: bool = False) -> float:
         """Return 0 for a healthy server. A slow disk does not matter for a block that `is_loaded` in memory."""

@@ -140,9 +140,7 @@ class ReadPlanner:
             self._replan_all(now)
 
     def handle_rate_report(self, now: float, server: ServerEndpoint, service_rate: float) -> None:
-        health = self.routes.get_health(server)
-        was_slow, health.rate = health.is_slow, service_rate or health.rate
-        if health.is_slow != was_slow:
+        if self.routes.get_health(server).record_rate(service_rate):
             self._replan_all(now)
 
     def handle_failure(self, now: float, request: Request, error: CostageError) -> None:

@@ -43,6 +43,7 @@ class RouteFinder:
         if (health := self.servers.get(server.name)) is None:
             site = self._sites.setdefault(server.site, SiteHealth(0.0))
             health = self.servers[server.name] = ServerHealth(site)
+            site.servers.append(health)
         return health
 
     def get_round_trip(self, replica: ReplicaDescription) -> float:

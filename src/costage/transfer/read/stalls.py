@@ -53,14 +53,17 @@ class StallDetector:
             if (delay := health.get_ping_delay(now)) > max(tolerance, slack / 2):
                 self._attribute_delay(now, request, delay)
         self._ping_server(now, request.server, now - 2 * interval)
-        has_lost_loads = isinstance(request, Fetch) and health.is_slow and _distrust_loads(request)
+        has_lost_loads = (
+            isinstance(request, Fetch) and health.is_slow and not site.has_general_slowdown and _distrust_loads(request)
+        )
         request.review_at = now + min(interval, _PROBE_INTERVAL)
         return has_lost_loads or health.get_cost(now) != old_cost
 
     def record_reply(self, now: float, request: Request, backlog: float, service_rate: float) -> bool:
         """Return whether the reply has changed the cost of its server."""
-        health, old_cost = request.health, request.health.get_cost(now)
-        health.idle_at, health.rate = now + backlog, service_rate or health.rate
+        health = request.health
+        has_new_rate = health.record_rate(service_rate)
+        health.idle_at, old_cost = now + backlog, health.get_cost(now)
         if health.is_silent:
             health.avoided_until = now + min(_AVOIDANCE_FACTOR * health.get_ping_delay(now), _MAX_AVOIDANCE_TIME)
         health.error, health.is_silent = None, False
@@ -68,7 +71,7 @@ class StallDetector:
             health.ping_ended_at = now
         elif not health.is_slow:
             health.site.record_delay(max(now - request.needed_at - health.site.round_trip, backlog))
-        return health.get_cost(now) != old_cost
+        return has_new_rate or health.get_cost(now) != old_cost
 
     def record_failure(self, now: float, request: Request, error: CostageError) -> None:
         request.health.error, request.health.is_silent = error, False
