@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from costage.client.read import file as file_module
 from costage.client.read.budget import WORKER_BUDGET, BlockBudget
 from costage.client.read.file import announce_files, open_input
+from costage.client.read.scan import Scan
 from costage.model.config import split_address
 from costage.model.errors import ConflictError, CostageTimeoutError, IntegrityError, PathNotFoundError, UnavailableError
 from costage.model.records import ClusterMap, FileLocation, ReplicaLocation, Server
@@ -241,6 +242,21 @@ def test_blocks_that_a_sink_has_lost_come_from_the_buffer(session, new_process):
         assert new_process[1].budget.free_size >= 0
         chunks += iter(lambda: file.read(100_000), b"")
     assert b"".join(chunks) == CONTENT
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_request_that_competes_with_a_sink_counts_once_in_any_order(session, reserved_process, monkeypatch, order):
+    monkeypatch.setattr(
+        EvictingSink, "count_stored_size", lambda _, start, end: max(min(end, 24 << 12) - max(start, 1 << 12), 0)
+    )
+    with open_input(session, "/data/large", timeout=20) as file:
+        reserved_process.file_order.add_sequence([file.name], [])
+        reserved_process._latest_scan = Scan(-BLOCK_SIZE, 0, 0.0, BLOCK_SIZE, BLOCK_SIZE, read_size=BLOCK_SIZE)
+        reserved_process.prepare_first_file(file._context, file._file, EvictingSink())
+        file.attach_sink(EvictingSink())
+        for offset, length in [(0, 15 << 12), (24 << 12, 1 << 12)][::order]:
+            file.pread(offset, length)
+        assert sum(call.args[0] for call in file._context.monitor.record_bytes.call_args_list) == 25 << 12
 
 
 def test_next_pass_is_pinned_only_behind_the_reader_and_until_it_starts(session, reserved_process, monkeypatch):

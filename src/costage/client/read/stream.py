@@ -3,6 +3,7 @@
 import math
 import time
 import weakref
+from collections.abc import Hashable
 from dataclasses import dataclass
 
 from costage.client.read.context import ReadCall, ReadContext
@@ -74,6 +75,8 @@ class Stream:
         """The position of its scan, including the reads that only `continue_scan` has seen."""
         self._handle_ids: set[int] = set()
         self._open_count = 0
+        self._unseen_range: tuple[Hashable, int, int, float] | None = None
+        """The reader, offsets and coverage of the latest bytes that were counted as read from the sink."""
         self._unpredicted_number = -1
         """The first block of a read that was not predicted. Its other blocks cost no further round trip."""
 
@@ -101,10 +104,10 @@ class Stream:
                 self._claim_prediction(now, access)
             cursor = self._find_cursor(access)
             window, number = cursor.window, access.offset // cursor.window.block_size
-            window.used_at, unseen_span, unseen_size = now, 0, 0
+            window.used_at, unseen_span = now, 0
             if window.sink and (passed_scan := window.scan or self._detector.get_candidate(reader)):
                 unseen_span = window.sink.count_stored_size(passed_scan.position, access.offset)
-                unseen_size = round(unseen_span * passed_scan.coverage)
+                self._record_unseen_bytes(reader, access, unseen_span, passed_scan.coverage)
             if not (was_buffered := window.has_block(number)):
                 self._unpredicted_number, cursor.advance_offset = number, 0
             moved_scan = self._detector.record_access(now, access, window.scan, unseen_span, reader)
@@ -117,10 +120,7 @@ class Stream:
                     delay = _SINK_DELAY * bool(window.sink and was_buffered)
                     self._advance_windows(now, cursor, moved_scan, access.offset, delay)
                 self._sequential_end, self._latest_cursor = -1 if window.sink else moved_scan.position, cursor
-            is_buffered = window.has_block(access.offset // window.block_size)
-        if unseen_size:
-            self._context.monitor.record_bytes(unseen_size)
-        return window, is_buffered
+            return window, window.has_block(access.offset // window.block_size)
 
     def get_chunk(self, call: ReadCall, window: Window, offset: int, end_offset: int) -> Buffer | None:
         """Return the bytes from `offset` to `end_offset`, or None if they are not in the buffer of `window`."""
@@ -158,6 +158,19 @@ class Stream:
                 if self._table.closed_streams.get(self.file) is self:
                     del self._table.closed_streams[self.file]
                 self._end_scans()
+
+    def _record_unseen_bytes(self, reader: Hashable, access: Access, unseen_span: int, coverage: float) -> None:
+        """Count what `reader` took from the sink before `access`.
+
+        The kernel's requests overtake each other, so a later one may show that a part did not come from the sink.
+        """
+        if unseen_span:
+            self._unseen_range = reader, access.offset - unseen_span, access.offset, coverage
+            self._context.monitor.record_bytes(round(unseen_span * coverage))
+        elif self._unseen_range and self._unseen_range[0] == reader:
+            _, start, end, coverage = self._unseen_range
+            if (overlap := min(end, access.end) - max(start, access.offset)) > 0:
+                self._context.monitor.record_bytes(-round(overlap * coverage))
 
     def _create_cursor(self) -> _Cursor:
         return _Cursor(Window(self._read_ahead.lock, self._read_ahead.budget, self._context, self.file))
@@ -198,6 +211,7 @@ class Stream:
         self._detector, self._sequential_end = ScanDetector(self.file.source.size), -1
         self._update_cursors()
         self._spare_cursor.window.shrink_window(0)
+        self._unseen_range = None
 
     def _claim_prediction(self, now: float, access: Access) -> None:
         """Replace all windows by the predicted one if `access` starts a pass over the file."""
