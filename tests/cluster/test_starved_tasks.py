@@ -1,6 +1,7 @@
 """A task that starves is stopped and runs again, and the other tasks of its job continue."""
 
 import hashlib
+import json
 import sys
 
 import pytest
@@ -97,3 +98,18 @@ def test_starved_task_runs_again_and_no_other_task_does(testbed, tmp_path):
     for job_id in job_ids:
         testbed.run_function("east", check_result, job_id)
         assert read_runs(job_id) == [0, 0, 1, 2]
+
+
+def test_short_job_that_missed_its_rate_gets_a_notice_at_its_end(testbed, tmp_path):
+    testbed.archive_files([ArchiveFile("/data/short", FILE_SIZE, "T1")])
+    testbed.run_function("east", lambda: costage.Client().stage("/data/short", site="archive").wait(TIMEOUT))
+    options = ["--site", "remote", "--rate", "2.5MB/s", "--read-fraction", "1", "--wait", "--json"]
+    command = ["costage", "submit", "/data/short", *options, "--", "sh", "-c", "costage cat /data/short > /dev/null"]
+    testbed.faults.degrade_link("archive", "remote", rate=2e6)
+    try:
+        status = json.loads(testbed.run_command("remote", command, cwd=tmp_path, check=True, timeout=TIMEOUT).stdout)
+    finally:
+        testbed.faults.restore_link("archive", "remote")
+    [notice] = status["notices"]
+    assert (status["state"], notice["kind"], notice["reason_code"]) == ("completed", "rate_reduced", "rate_shortfall")
+    assert notice["rate"] < 0.9 * 2.5e6

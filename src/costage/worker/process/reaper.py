@@ -18,7 +18,7 @@ from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
 from costage.worker.log import ErrorLog, OutputLog
 from costage.worker.process.leftovers import list_written_files, uses_storage, waits_for_mount
-from costage.worker.process_tree import kill_descendants, signal_processes, stop_processes
+from costage.worker.process_tree import kill_descendants, stop_processes, terminate_descendants
 
 DRAIN_TIMEOUT = 1.0
 """How long a descendant, such as `tee`, may keep writing after its command has failed."""
@@ -93,12 +93,7 @@ class Reaper:
         if self._is_stopping:
             return
         self._is_stopping = True
-        # A signal to a group reaches all of a pipeline at once.
-        group_ids = set()
-        for process_id in list_descendants(os.getpid()):
-            with contextlib.suppress(ProcessLookupError):
-                group_ids.add(os.getpgid(process_id))
-        signal_processes((-group_id for group_id in group_ids - {os.getpgrp()}), signal.SIGTERM)
+        terminate_descendants(os.getpid())
 
     def _kill_descendants(self, *_: object) -> None:
         self._is_stopping = True
