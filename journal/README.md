@@ -20,10 +20,12 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [catalog-import](catalog-import.md) | Importing the catalog |
 | [comparison](comparison.md) | Jobs an hour against XCache and stage-then-run |
 | [conditional-requests](conditional-requests.md) | Conditional requests |
+| [congested-links](congested-links.md) | Task jobs on a congested link |
 | [control-api](control-api.md) | Control API: transport, failover and trust |
 | [control-plane-cpu](control-plane-cpu.md) | CPU time of the control plane in a small cluster |
 | [control-plane-scale](control-plane-scale.md) | The control plane at the design target |
 | [cut-links](cut-links.md) | Reads across one cut link |
+| [dataset-searches](dataset-searches.md) | Searching for a dataset without stopping the broker |
 | [deployment](deployment.md) | Slurm, the operator commands and installation |
 | [destination-parity](destination-parity.md) | Where a recalled file's parity is computed |
 | [disk-admission](disk-admission.md) | Booking a cost that is not known yet |
@@ -47,6 +49,8 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [job-environments](job-environments.md) | Job environments |
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
 | [large-inputs](large-inputs.md) | User commands on large inputs |
+| [output-space](output-space.md) | Output space is booked at admission |
+| [scan-admission](scan-admission.md) | Booking the span of scans |
 | [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
 | [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |
 | [limits-and-contradictions](limits-and-contradictions.md) | The verdict on each limit and contradiction of release 0.2.0 |
@@ -85,6 +89,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [staging-pacing](staging-pacing.md) | Staging beside reserved reads |
 | [staging-rate](staging-rate.md) | One mover at a drive's rate, and fills that do not wait |
 | [start-up](start-up.md) | The start of a job |
+| [starved-tasks](starved-tasks.md) | The task is the unit of starvation |
 | [steering-and-hedging](steering-and-hedging.md) | Steering and hedging |
 | [submit-directory-copy](submit-directory-copy.md) | The copy of the submit directory |
 | [substitutes](substitutes.md) | Copies of a slow server's blocks |

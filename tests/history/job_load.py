@@ -22,7 +22,9 @@ MAX_RETRY_COUNT = 2
 
 
 def describe_status(status):
-    notices = [{"kind": notice.kind, "reason": notice.reason, "rate": notice.rate} for notice in status.notices]
+    notices = [
+        {name: getattr(notice, name) for name in ("kind", "reason", "rate", "task_index")} for notice in status.notices
+    ]
     return {name: getattr(status, name) for name in STATUS_FIELDS} | {
         "notices": notices,
         "sources": [*status.source_sizes],

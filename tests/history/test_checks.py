@@ -650,3 +650,16 @@ def test_requests_are_unavailable_only_during_a_restore(history, kind, end, is_v
     history.add_fault(kind, 9, end)
     history.add_event("remove", 20, 50, path=OUTPUT, error="UnavailableError", message="no broker answers")
     assert ("unexpected_remove_error" in history.find_rules()) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("task_index", "attempt", "expected_rules"),
+    [(0, 1, set()), (1, 1, {"repeated_launch"}), (0, 0, {"repeated_launch"})],
+)
+def test_only_a_revoked_task_runs_again_in_a_later_attempt(history, task_index, attempt, expected_rules):
+    history.add_submission(1)
+    history.add_worker([10, 11])
+    history.add_worker([13, 14], "worker2", is_finished=True)
+    notices = [{"kind": "task_revoked", "task_index": task_index}]
+    history.add_status(20, "completed", started_at=13, attempt=attempt, notices=notices)
+    assert history.find_rules() == expected_rules

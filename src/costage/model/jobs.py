@@ -274,7 +274,7 @@ class BackendWait(msgspec.Struct, frozen=True):
 def format_notice(job_id: object, notice: Notice) -> str:
     subject = {
         NoticeKind.REVOKED: f"the reservation of job {job_id} is revoked",
-        NoticeKind.TASK_REVOKED: f"a task of job {job_id} is stopped, to run again later",
+        NoticeKind.TASK_REVOKED: f"a task of job {job_id} is revoked, and queues again",
         NoticeKind.RATE_REDUCED: f"the rate of job {job_id} is reduced",
         NoticeKind.WARNING: f"job {job_id} is delayed",
     }[notice.kind]

@@ -109,7 +109,10 @@ def _check_outcome(history, submission, status, workers):
     options = submission.options or {}
     policy = options.get("on_revoke", "stop")
     run_counts = Counter(worker.index for worker in workers)
-    if max(run_counts.values(), default=0) > (status.attempt + 1 if policy == "requeue" else 1):
+    stopped_counts = Counter(notice["task_index"] for notice in status.notices if notice["kind"] == "task_revoked")
+    if max((run_counts - stopped_counts).values(), default=0) > (status.attempt + 1 if policy == "requeue" else 1) or (
+        max(run_counts.values(), default=0) > status.attempt + 1
+    ):
         yield Violation("repeated_launch", f"the runs of each worker index are {dict(run_counts)}", status)
     if status.state == "completed" and submission.behavior and submission.module != "digest_worker":
         finished_indexes = {worker.index for worker in workers if worker.is_finished}
