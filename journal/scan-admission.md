@@ -20,3 +20,7 @@ A mean makespan has a standard error of 10 to 25 s. Rows 1 to 3 used an earlier,
   It cost 9 to 11% of the makespan and saved 2 to 3% of the bytes. Most remaining remote scans have datasets of 9 to 11 GB for a cache of 12 GB.
   So the wait for local space stays bounded, except for a job that is known to exceed a remote mount's 250 MB/s of span.
 - A slow start for unmeasured task jobs gained nothing that the noise does not cover.
+
+`benchmarks.disks waiting --file-count 12 --file-size 750MB --patterns sparse --interfaces api` now declares 35%, and is admitted with 7 workers instead of 12. The slowest
+waited 4.1% without a fault and 3.4% beside a slow disk (one run each, on 3 cores of a busy machine). Part of that gain is the servers' earlier runs. **A job without
+tasks that declares nothing and exceeds its site is still admitted:** it runs alone, misses its rate, and gets a notice.
