@@ -83,6 +83,15 @@ async def test_blocks_and_pages_of_a_load_cause_no_further_disk_read(connection,
     assert disk_reads == [("read_run", 16)]
 
 
+async def test_loaded_run_outlasts_a_repair_that_adds_blocks_to_its_piece(connection, disk_reads):
+    await load_blocks(connection, range(16))
+    await write_piece(connection, KEY, [added_block := create_block(KEY, 30)])
+    assert [await read_block(connection, KEY, number) for number in range(16)] == BLOCKS[:16]
+    assert disk_reads == [("read_run", 16)]
+    await load_blocks(connection, [30])
+    assert await read_block(connection, KEY, 30) == added_block
+
+
 async def test_clients_share_a_load_also_of_a_piece_that_is_not_open(cluster, disk_reads):
     await cluster.stop_server("a")
     cluster.start_server("a")

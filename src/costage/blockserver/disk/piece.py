@@ -74,7 +74,7 @@ class PieceFile:
         self.end_offset = PIECE_HEADER.size
         """The end of the last block, where the index starts."""
         self.serial_number = next(_serial_numbers)
-        """Identifies this version of the piece: the store opens it again after each change."""
+        """Identifies the positions of its blocks. A reopened piece keeps it only if a commit has just added blocks."""
         self.has_read_error = False
         """Whether the disk has refused a read of a block, which may therefore still be intact."""
         self._advice = os.POSIX_FADV_NORMAL

@@ -191,6 +191,8 @@ class PieceStore:
                 if record and not piece.read_record() and piece.has_space_for(record):
                     piece.write_header(record)
                 self._merge_blocks(incoming, piece)
+                if (opened := self.get_open_piece(write.key)) and opened.blocks.items() <= piece.blocks.items():
+                    piece.serial_number = opened.serial_number  # The runs that scans have loaded stay valid.
             self._update_piece(write.key, piece.get_size())
             sync_directory(self._pieces_directory)
             self._keep_open(piece)
