@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import os
 import subprocess
 import sys
@@ -42,6 +43,12 @@ def follow_jobs(job_count: int, worker_count: int) -> list[dict]:
         return list(executor.map(follow_job, [worker_count] * job_count))
 
 
+def measure_cpu_times(testbed: Testbed) -> list[float]:
+    """Those of the agent's present process, and of the brokers."""
+    groups = [testbed.get_process("agent-east")], testbed.list_processes("broker")
+    return [sum(sum(psutil.Process(each.pid).cpu_times()[:2]) for each in group) for group in groups]
+
+
 def format_quantiles(values: list[float]) -> str:
     return "median {:.3f}, 99% {:.3f}, worst {:.3f} s".format(*np.quantile(values or [np.nan], [0.5, 0.99, 1]))
 
@@ -68,7 +75,9 @@ def print_results(jobs: list[dict], runs: list[dict], samples: np.ndarray) -> No
     print(
         "from a job's last task to its end:", format_quantiles([job["ended_at"] - last_ends[job["id"]] for job in jobs])
     )
-    agent_cores, broker_cores = (last - first)[1:] / duration
+    agent_cores, broker_cores = (
+        np.diff(samples[(first[0] <= samples[:, 0]) & (samples[:, 0] <= last[0]), 1:], axis=0).clip(0).sum(0) / duration
+    )
     print(
         f"{widths.max()} tasks at once; for {duration:.0f} s at 95% of that: {task_count / duration:.0f} tasks/s,",
         end=" ",
@@ -82,6 +91,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=100, help="of each job")
     parser.add_argument("--tasks-per-worker", type=int, default=6)
     parser.add_argument("--task-time", type=float, default=20.0, help="the mean, in seconds")
+    parser.add_argument("--restart-after", type=float, help="kill and restart the agent after this many seconds")
     arguments = parser.parse_args()
     options = {"compute_backend": "slurm", "compute_options": {"partition": "costage"}}
     topology = Topology(
@@ -105,14 +115,16 @@ def main() -> None:
                 )
                 for index in range(EMULATOR_COUNT)
             ]
-            groups = [testbed.get_process("agent-east")], testbed.list_processes("broker")
-            samples = []
+            samples, has_restarted = [], False
             with ThreadPoolExecutor(1) as executor:
                 call = testbed.start_function("east", follow_jobs, arguments.jobs, arguments.workers)
                 jobs = executor.submit(call.wait_for_result, 3600)
                 while not jobs.done():
-                    times = (sum(sum(psutil.Process(each.pid).cpu_times()[:2]) for each in group) for group in groups)
-                    samples.append([time.time(), *times])
+                    samples.append([time.time(), *measure_cpu_times(testbed)])
+                    if not has_restarted and time.time() > samples[0][0] + (arguments.restart_after or math.inf):
+                        testbed.faults.kill_process("agent-east")
+                        testbed.faults.restart_process("agent-east")
+                        has_restarted = True
                     time.sleep(0.5)
             results = jobs.result()
             runs = [run for emulator in emulators for run in json.loads(emulator.communicate("")[0])]

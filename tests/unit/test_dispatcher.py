@@ -248,6 +248,7 @@ def test_isolation_or_restart_of_the_agent_is_not_silence_of_its_pilots():
     attempt.advance_ticks(100, is_isolated=True)
     attempt.advance_ticks(CONNECTION_TICK_COUNT)
     assert not attempt.list_notices()
+    attempt.sessions.clear()
     attempt.restart_agent()
     attempt.advance_ticks(CONNECTION_TICK_COUNT)
     assert not attempt.list_notices()

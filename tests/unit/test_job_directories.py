@@ -39,7 +39,8 @@ def test_journal_tells_an_interrupted_append_from_damage(directory):
     for length in range(size, len(data)):
         path.write_bytes(data[:length])
         assert read_records() == records[:2]
-    assert journal.append_records(path, size, records[:1]) == len(data) and read_records() == records[:2] + records[:1]
+    journal.JournalWriter(path, size).append_data(journal.encode_records(records[:1]))
+    assert read_records() == records[:2] + records[:1]
     for offset in range(len(data)):
         path.write_bytes(data[:offset] + bytes([data[offset] ^ 0x40]) + data[offset + 1 :])
         with pytest.raises(IntegrityError):

@@ -168,6 +168,8 @@ class Settings(msgspec.Struct, frozen=True):
     token: str
     gateway_names: tuple[str, ...] = ()
     """The gateways that the job has used."""
+    heartbeat_period: int = 1
+    """In units of `HEARTBEAT_INTERVAL`."""
 
 
 class ClientFiles(msgspec.Struct, frozen=True):

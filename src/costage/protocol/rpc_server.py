@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
+import socket
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextvars import ContextVar
 from pathlib import Path
@@ -75,6 +77,7 @@ class RpcServer:
         request_types = [rpc_base.GetIdentity, *self._handled_types]
         self._request_types = {rpc_base.PATH_PREFIX + kind.__name__: kind for kind in request_types}
         self._handle_request = handle_request
+        self._listeners: list[asyncio.Server] = []
         self._channel_tasks: set[asyncio.Task[None]] = set()
         self._runner = web.AppRunner(
             self.application,
@@ -84,13 +87,24 @@ class RpcServer:
             shutdown_timeout=0.2,
         )
 
-    async def start(self, address: str) -> int:
-        """Listen on `address`, and return the port."""
+    async def start(self, address: str, accept_count: int = 1) -> int:
+        """Listen on `address`, and return the port.
+
+        libuv accepts one connection for each descriptor and iteration of its loop, which is a few a second in a busy
+        process. So the socket gets `accept_count` descriptors.
+        """
         await self._runner.setup()
-        await web.TCPSite(self._runner, *split_address(address), ssl_context=self._context, backlog=4096).start()
-        return int(self._runner.addresses[0][1])
+        assert self._runner.server
+        loop = asyncio.get_running_loop()
+        listen = functools.partial(loop.create_server, self._runner.server, ssl=self._context, backlog=4096)
+        self._listeners.append(first := await listen(*split_address(address)))
+        for each in first.sockets * (accept_count - 1):
+            self._listeners.append(await listen(sock=socket.fromfd(each.fileno(), each.family, each.type)))
+        return int(first.sockets[0].getsockname()[1])
 
     async def close(self) -> None:
+        for listener in self._listeners:
+            listener.close()
         for task in self._channel_tasks:
             task.cancel()
         await self._runner.cleanup()

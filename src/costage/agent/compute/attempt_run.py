@@ -40,6 +40,8 @@ class RunOwner(Protocol):
 
     def get_token(self) -> str: ...
 
+    def get_heartbeat_period(self) -> int: ...
+
     def get_client_files(self) -> api.ClientFiles: ...
 
     def is_isolated(self) -> bool:
@@ -70,8 +72,7 @@ class PilotConnection:
     gateway_count: int = 0
 
 
-def load_dispatcher(directory: AttemptDirectory) -> tuple[Dispatcher, int]:
-    """Return the dispatcher, and the size of the journal's intact part."""
+def load_dispatcher(directory: AttemptDirectory) -> tuple[Dispatcher, journal.JournalWriter]:
     opening, size, damage = journal.read_opening(directory.journal_path), 0, ""
     if not opening:
         raise FileNotFoundError(f"{directory.journal_path} is missing or unreadable")
@@ -87,8 +88,7 @@ def load_dispatcher(directory: AttemptDirectory) -> tuple[Dispatcher, int]:
     dispatcher = Dispatcher(opening, iterate_intact_records())
     if damage:
         dispatcher.seal_attempt(damage)
-    # The previous agent may have crashed before its fsync.
-    return dispatcher, journal.append_records(directory.journal_path, size, [])
+    return dispatcher, journal.JournalWriter(directory.journal_path, size)
 
 
 class AttemptRun:
@@ -97,7 +97,9 @@ class AttemptRun:
         self.directory = directory
         self._backend = backend
         self._owner = owner
-        self.dispatcher, self.journal_size = load_dispatcher(directory)
+        self.dispatcher, self._journal = load_dispatcher(directory)
+        self.log_size = self._journal.size
+        """The part of the journal that has all of its durable log records."""
         self.launch = directory.read_launch()
         self._gateway_names = directory.read_gateway_names()
         self._gateway_lock = asyncio.Lock()
@@ -131,6 +133,9 @@ class AttemptRun:
         for connection in self._connections.values():
             connection.close()
 
+    def count_connections(self) -> int:
+        return len(self._connections)
+
     def update_grant(self) -> None:
         if self.dispatcher.handle_grant(self._owner.get_grant()):
             self._has_work.set()
@@ -158,7 +163,8 @@ class AttemptRun:
     async def _run_ticks(self) -> None:
         while True:
             await asyncio.sleep(api.HEARTBEAT_INTERVAL)
-            if self.dispatcher.handle_tick(is_isolated=self._owner.is_isolated() or not self.has_room.is_set()):
+            is_isolated = self._owner.is_isolated() or not self.has_room.is_set()
+            if self.dispatcher.handle_tick(self._owner.get_heartbeat_period(), is_isolated=is_isolated):
                 self._backend.request_update()
             self._usages = self.dispatcher.sum_usages()
             self._report_progress()
@@ -194,25 +200,27 @@ class AttemptRun:
         return has_ended
 
     async def _save_records(self, effects: Effects) -> bool:
-        path = self.directory.journal_path
+        data = journal.encode_records(effects.new_records)
         while True:
             try:
-                arguments = path, self.journal_size, effects.new_records
-                self.journal_size = await asyncio.to_thread(journal.append_records, *arguments)
+                await asyncio.get_running_loop().run_in_executor(None, self._journal.append_data, data)
                 break
             except OSError as error:
-                _logger.error("cannot append to %s: %s", path, error)
+                _logger.error("cannot append to %s: %s", self.directory.journal_path, error)
                 # The attempt must be able to end on a full disk, which is how its space is freed.
-                if isinstance(error, FileNotFoundError) or self.dispatcher.has_ended():
-                    self._is_journal_lost = True
-                    self.dispatcher.seal_attempt(f"the agent cannot write its journal: {error}")
-                    self.kill_pilots()
+                if self.dispatcher.has_ended():
                     return False
                 await asyncio.sleep(SAVE_RETRY_DELAY)
+        if self._journal.is_lost():
+            self._is_journal_lost = True
+            self.dispatcher.seal_attempt(f"{self.directory.journal_path} was removed or truncated")
+            self.kill_pilots()
+            return False
         if any(
             isinstance(record, records.EventReceived) and isinstance(record.event, api.LogWritten)
             for record in effects.new_records
         ):
+            self.log_size = self._journal.size
             self._owner.handle_logs()
         return True
 
@@ -263,7 +271,7 @@ class AttemptRun:
         self.dispatcher.handle_frame(connection.rank, frame)
 
     def _build_settings(self) -> api.Settings:
-        return api.Settings(self._owner.get_token(), self._gateway_names)
+        return api.Settings(self._owner.get_token(), self._gateway_names, self._owner.get_heartbeat_period())
 
     def _send_frame(self, connection: PilotConnection, frame: api.AgentFrame) -> None:
         assert self.launch

@@ -100,6 +100,7 @@ class Dispatcher:
         self._retry_tick_count = self._deferral_count = self._joint_tick_count = 0
         self._changed_ranks: set[int] = set()
         self._effects = Effects()
+        self._is_save_due = self._has_reconnection = False
         for record in journal:
             self._apply_record(record)
         self._effects.cancelled_ranks += [rank for rank, pilot in self._pilots.items() if pilot.is_cancelled]
@@ -166,6 +167,7 @@ class Dispatcher:
             raise ConflictError(self._reject_pilot(hello.rank, "has messages that the journal lacks"))
         if not pilot.instance_id:
             self._add_record(records.PilotJoined(hello.rank, hello.instance_id))
+        self._has_reconnection |= hello.has_launch
         pilot.sent_count, pilot.wait = hello.command_count, BackendWait()
         self._changed_ranks.add(hello.rank)
         self._update_pilot(hello.rank)
@@ -192,8 +194,9 @@ class Dispatcher:
             if isinstance(event, api.TaskEnded):
                 event = api.TaskEnded(replace(event.result, reason=event.result.reason[:_MAX_REASON_LENGTH]))
             self._add_record(records.EventReceived(rank, event))
-        if frame.events:
-            self._changed_ranks.add(rank)
+            # The pilot waits for no other acknowledgement.
+            if isinstance(event, api.TaskSucceeded | api.LogWritten | api.PilotClosed):
+                self._changed_ranks.add(rank)
 
     def _is_expected(self, pilot: _Pilot, event: api.Event) -> bool:
         if pilot.closing or not isinstance(event, api.TaskEvent):
@@ -207,22 +210,24 @@ class Dispatcher:
         self._cancel_pilot(rank)
         return reason
 
-    def handle_tick(self, *, is_isolated: bool = False) -> bool:
+    def handle_tick(self, heartbeat_period: int = 1, *, is_isolated: bool = False) -> bool:
         """Call it every `HEARTBEAT_INTERVAL`. Return whether the backend may know why a pilot is silent.
 
         It counts calls and not time, so a pause of the agent revokes no job. Nor does silence while it `is_isolated`.
         """
         self._retry_tick_count = max(self._retry_tick_count - 1, 0)
         self._joint_tick_count += self.tasks.count_free_workers() > 0
-        has_silent_pilot = False
+        has_reconnection, self._has_reconnection = self._has_reconnection, False
+        has_silent_pilot, self._is_save_due = False, True
         for rank, pilot in self._pilots.items():
             if not pilot.instance_id or pilot.is_cancelled or (pilot.wait and pilot.wait.reason_code == SUSPENDED_CODE):
                 pilot.missed_count = min(pilot.missed_count, 0)
                 continue
-            pilot.missed_count += 1
+            # After its restart, a busy agent may need longer to accept all connections.
+            pilot.missed_count += not (has_reconnection and pilot.missed_count < 0)
             if is_isolated:
                 pilot.missed_count = MAX_MISSED_HEARTBEAT_COUNT - CONNECTION_TICK_COUNT
-            has_silent_pilot |= pilot.missed_count > 1 or pilot.sent_count is None
+            has_silent_pilot |= pilot.missed_count > heartbeat_period or pilot.sent_count is None
             if pilot.missed_count == MAX_MISSED_HEARTBEAT_COUNT + 1:
                 self._handle_silence(rank, pilot)
         return has_silent_pilot
@@ -278,7 +283,11 @@ class Dispatcher:
                 commands = tuple(pilot.commands[pilot.sent_count :])
                 self._effects.frames[rank] = api.AgentFrame(pilot.event_count, pilot.sent_count, commands)
                 pilot.sent_count = len(pilot.commands)
-        effects, self._effects, self._changed_ranks = self._effects, Effects(), set()
+        effects, self._changed_ranks = self._effects, set()
+        # Records that nothing waits for share the fsync of later ones.
+        if not (effects.frames or effects.requests or effects.cancelled_ranks or self._is_save_due or self.has_ended()):
+            return Effects()
+        self._effects, self._is_save_due = Effects(), False
         return effects
 
     def _get_width(self) -> int:
@@ -349,6 +358,7 @@ class Dispatcher:
 
     def _add_record(self, record: records.Record) -> None:
         self._effects.new_records.append(record)
+        self._is_save_due |= not isinstance(record, records.EventReceived)
         self._apply_record(record)
 
     def _apply_record(self, record: records.Record) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import struct
+import weakref
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -60,14 +61,26 @@ def read_opening(path: Path) -> AttemptOpened | None:
     return None
 
 
-def append_records(path: Path, offset: int, records: Iterable[Record]) -> int:
-    """Durably replace what follows `offset`, such as the rest of a failed append, and return the new size."""
-    with path.open("r+b") as file:
-        if file.seek(0, os.SEEK_END) < offset:
-            raise FileNotFoundError(f"{path} is shorter than the {offset} bytes that were written to it")
-        if file.tell() > offset:
-            file.truncate(file.seek(offset))
-        file.write(encode_records(records))
-        file.flush()
-        os.fdatasync(file.fileno())
-        return file.tell()
+class JournalWriter:
+    def __init__(self, path: Path, size: int) -> None:
+        """Drop what follows the `size` bytes of intact records, and sync those after a possible crash."""
+        self.size = size
+        self._has_failed = False
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_DSYNC)
+        weakref.finalize(self, os.close, self._descriptor)
+        os.ftruncate(self._descriptor, size)
+        os.fdatasync(self._descriptor)
+
+    def is_lost(self) -> bool:
+        """Return whether the file was removed or cut short."""
+        status = os.fstat(self._descriptor)
+        return not status.st_nlink or status.st_size < self.size
+
+    def append_data(self, data: bytes) -> None:
+        """Durably. It is one system call, because each makes the event loop's thread wait for the interpreter lock."""
+        if self._has_failed:
+            os.ftruncate(self._descriptor, self.size)
+        self._has_failed, written_size = True, 0
+        while written_size < len(data):
+            written_size += os.pwrite(self._descriptor, memoryview(data)[written_size:], self.size + written_size)
+        self._has_failed, self.size = False, self.size + written_size

@@ -5,7 +5,7 @@ import time
 
 from msgspec.structs import replace
 
-from costage.agent.compute.logs import read_logs
+from costage.agent.compute.logs import MAX_REPLY_SIZE, read_logs
 from costage.agent.compute.runner import JobRunner
 from costage.agent.compute.tracker import has_valid_rate
 from costage.agent.lookups import PEER_TIMEOUT
@@ -30,6 +30,8 @@ from costage.protocol.worker_api import (
 )
 from costage.store.follower import StateFollower
 
+_LOG_DELAY_PER_FOLLOWER, _MAX_LOG_DELAY = 0.005, 1.0
+"""With many followers, each gets more lines in fewer replies."""
 CONFIRMATION_TIMEOUT = 20.0
 """It covers a watch request that times out, and its repetition at another agent."""
 _CONFIRMATION_POLL_INTERVAL = 0.02
@@ -42,6 +44,7 @@ class SiteJobRequests:
         self._follower = follower
         self._state = follower.state
         self._readers = readers
+        self._follower_count = 0
         self.handlers: dict[type, RequestHandler] = {
             WatchReservation: self._watch_reservation,
             ConfirmReaders: self._list_readers,
@@ -169,6 +172,8 @@ class SiteJobRequests:
     async def _read_logs(self, identity: Identity, request: ReadLogs) -> Logs:
         deadline = compute_poll_deadline(request.wait_seconds)
         identity.require_jobs("read", (await self._get_started_job(request.job_id)).user)
+        if request.wait_seconds > 0 and not request.cursor.end_offsets:
+            await self._wait_for_logs(request, deadline)
         while found := self._find_job(request.job_id):
             job, status = found
             # Decided before the read, so that no data can follow.
@@ -186,3 +191,17 @@ class SiteJobRequests:
             if not (has_changed or has_ended or await self._runner.log_wakeups.wait_for_keys([job.job_id], deadline)):
                 return logs
         return Logs([], is_finished=True, cursor=request.cursor)
+
+    async def _wait_for_logs(self, request: ReadLogs, deadline: float) -> None:
+        """Return at once unless the follower has caught up with a running attempt before."""
+        if not (run := self._runner.get_run(request.job_id)):
+            return
+        self._follower_count += 1
+        try:
+            if (offset := request.cursor.start_offsets.get(run.directory.path.name)) is not None:
+                if offset >= run.log_size:
+                    await self._runner.log_wakeups.wait_for_keys([request.job_id], deadline)
+                if run.log_size - offset < MAX_REPLY_SIZE // 4:
+                    await asyncio.sleep(min(_LOG_DELAY_PER_FOLLOWER * self._follower_count, _MAX_LOG_DELAY))
+        finally:
+            self._follower_count -= 1

@@ -48,9 +48,11 @@ MAINTENANCE_INTERVAL = 600.0
 """Also between two renewals of a job's token."""
 OUTAGE_MARGIN = 600.0
 """How long a pilot still waits for its agent after the broker has given up on the site, to deliver its logs."""
-_STEP_INTERVAL = 0.01
+_STEP_INTERVAL_PER_JOB = 0.001
 """A step builds the reports of all jobs, so the events of this long share one."""
 _ISOLATION_TIME = 2 * HEARTBEAT_INTERVAL
+_MAX_HEARTBEAT_RATE = 2000
+"""With more pilots, each sends half as many. A longer period would leave too little of the time until a notice."""
 
 _logger = logging.getLogger(__name__)
 
@@ -118,6 +120,7 @@ class JobRunner:
         self._scratch_interruptions: dict[int, Interruption] = {}
         self._save_error = ""
         self._broker_replied_at = -math.inf
+        self.heartbeat_period = 1
         self.has_work = asyncio.Event()
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
@@ -168,6 +171,9 @@ class JobRunner:
     def has_workers(self, job_id: int) -> bool:
         return job_id in self._active
 
+    def get_run(self, job_id: int) -> AttemptRun | None:
+        return self._runs.get(job_id)
+
     def find_run(self, attempt_name: str) -> AttemptRun | None:
         """Raise UnavailableError while the attempt may still be loaded."""
         job_id = int(prefix) if (prefix := attempt_name[:20].partition("-")[0]).isdecimal() else 0
@@ -186,7 +192,7 @@ class JobRunner:
     def list_log_sources(self, job: Job, attempts: Iterable[int]) -> dict[int, LogSource]:
         sources = {attempt: LogSource(self.get_directory(job, attempt)) for attempt in attempts}
         if (run := self._runs.get(job.job_id)) and (attempt := self._active[job.job_id].attempt) in sources:
-            sources[attempt] = LogSource(run.directory, run.journal_size)
+            sources[attempt] = LogSource(run.directory, run.log_size)
         return sources
 
     async def run_forever(self) -> None:
@@ -194,9 +200,10 @@ class JobRunner:
             self._tasks.create_task(self.backend.run_forever())
             self._tasks.create_task(self._synchronize_tracker())
             self._tasks.create_task(self._watch_scratch_space())
+            self._tasks.create_task(self._update_pilot_settings())
             while True:
                 await self.apply_effects()
-                await asyncio.sleep(_STEP_INTERVAL)
+                await asyncio.sleep(_STEP_INTERVAL_PER_JOB * len(self._active))
                 await self.has_work.wait()
                 self.has_work.clear()
 
@@ -212,8 +219,15 @@ class JobRunner:
                 interruption = Interruption(JobState.FAILED, "scratch_full", shortage.reason)
                 self._scratch_interruptions.setdefault(shortage.job_id, interruption)
                 self._runs[shortage.job_id].kill_pilots()
-            await asyncio.to_thread(self.client_files.refresh_files)
             await asyncio.sleep(scratch.CHECK_INTERVAL)
+
+    async def _update_pilot_settings(self) -> None:
+        while True:
+            await asyncio.to_thread(self.client_files.refresh_files)
+            pilot_count = sum(run.count_connections() for run in self._runs.values())
+            # Each change costs a frame for each pilot, so the period returns only at half the limit.
+            self.heartbeat_period = 1 + (pilot_count * self.heartbeat_period > _MAX_HEARTBEAT_RATE)
+            await asyncio.sleep(HEARTBEAT_INTERVAL)
 
     async def _synchronize_tracker(self) -> None:
         await self._follower.has_caught_up.wait()
@@ -412,6 +426,9 @@ class _JobOwner:
             self._token = self._runner.issue_job_token(job, self._attempt.attempt, self._attempt.retry_id)
             self._token_issued_at = time.monotonic()
         return self._token
+
+    def get_heartbeat_period(self) -> int:
+        return self._runner.heartbeat_period
 
     def get_client_files(self) -> ClientFiles:
         return self._runner.client_files.files

@@ -9,7 +9,7 @@ import re
 import shlex
 import subprocess
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -127,6 +127,8 @@ class SlurmBackend:
         self._doubtful_names: set[str] = set()
         """An `sbatch` with such a name has got no reply, and may have created a job."""
         self._known_ids: set[str] = set()
+        self._parsed_lines: dict[str, tuple[tuple[str, str], dict[int, _Row]]] = {}
+        """Those of the latest listing. Few of them change between two."""
         self._needs_poll = asyncio.Event()
         self._changed_at = self._requested_at = -math.inf
         self._answered_at = time.monotonic()
@@ -288,15 +290,11 @@ class SlurmBackend:
         except UnavailableError as error:
             if "Invalid job id" not in (listing := str(error)):
                 raise
-        jobs: dict[tuple[str, str], dict[int, _Row]] = {}
-        for line in listing.splitlines():
-            match line.split():
-                case [name, job_id, indexes, state, preemption_time, exit_code, *reason]:
-                    fields = state, preemption_time[0].isdigit(), _parse_exit_code(exit_code), " ".join(reason)
-                    jobs.setdefault((name, job_id), {}).update(
-                        {index: _Row(f"{job_id}_{index}", *fields) for index in _parse_indexes(indexes)}
-                        or {0: _Row(job_id, *fields)}
-                    )
+        known_lines = self._parsed_lines
+        self._parsed_lines = {line: known_lines.get(line) or _parse_line(line) for line in listing.splitlines()}
+        jobs: dict[tuple[str, str], dict[int, _Row]] = defaultdict(dict)
+        for key, rows in self._parsed_lines.values():
+            jobs[key] |= rows
         return jobs
 
     async def _update_watches(self, watches: list[_Watch]) -> None:
@@ -311,13 +309,17 @@ class SlurmBackend:
                 cancelled_ids.add(job_id)
         for watch in watches:
             rows = jobs.get((watch.name, watch.group.handle), {})
-            if rows != watch.rows:
+            previous_rows, cancelled_ranks = watch.rows, self._cancelled_ranks.get(watch.group, ())
+            if rows != previous_rows:
                 watch.rows, self._changed_at = rows, time.monotonic()
             for rank in list(watch.ranks):
-                row = rows.get(0 if watch.group.is_joint else rank - watch.group.first_rank)
+                row = rows.get(index := 0 if watch.group.is_joint else rank - watch.group.first_rank)
+                is_cancelled = rank in cancelled_ranks or rank in watch.interruptions
+                if row and row.state == "RUNNING" and row == previous_rows.get(index) and not is_cancelled:
+                    continue
                 if (status := self._build_status(watch, rank, row)).wait is None:
                     watch.ranks.remove(rank)
-                elif row and (rank in watch.interruptions or rank in self._cancelled_ranks.get(watch.group, ())):
+                elif row and (rank in watch.interruptions or is_cancelled):
                     cancelled_ids.update([row.slurm_id] * (row.state != "COMPLETING"))
                 watch.handle_status(rank, status)
             if not watch.ranks:
@@ -380,6 +382,16 @@ def _parse_time(text: str) -> float:
     """Return the seconds of sinfo's `[DAYS-][HOURS:]MINUTES:SECONDS` or `infinite`."""
     numbers = map(int, reversed(re.findall(r"\d+", text)))
     return sum(number * unit for number, unit in zip(numbers, (1, 60, 3600, 86400), strict=False)) or math.inf
+
+
+def _parse_line(line: str) -> tuple[tuple[str, str], dict[int, _Row]]:
+    """Return the name and the id of a line of `_SQUEUE_FORMAT`, and its rows by array index."""
+    match line.split():
+        case [name, job_id, indexes, state, preemption_time, exit_code, *reason]:
+            fields = state, preemption_time[0].isdigit(), _parse_exit_code(exit_code), " ".join(reason)
+            rows = {index: _Row(f"{job_id}_{index}", *fields) for index in _parse_indexes(indexes)}
+            return (name, job_id), rows or {0: _Row(job_id, *fields)}
+    return ("", ""), {}
 
 
 def _parse_indexes(text: str) -> list[int]:

@@ -41,6 +41,7 @@ class PilotSession:
         self._queues: dict[int, deque[Share]] = {}
         """By worker index, the tasks that have not started."""
         self._usages: list[WorkerUsage] | None = None
+        self._report_numbers, self._heartbeat_period = itertools.count(), 1
         self._gateway_count = self._sent_gateway_count = 0
         self._is_dismissed = self._is_draining = False
         self.is_stopping = False
@@ -55,6 +56,7 @@ class PilotSession:
         self.has_launch |= frame.launch is not None
         if frame.settings:
             self._gateway_count = len(frame.settings.gateway_names)
+            self._heartbeat_period = frame.settings.heartbeat_period
         while self.acknowledged_count < frame.event_count:
             self.acknowledged_count += 1
             if isinstance(event := self._events.popleft(), LogWritten):
@@ -95,7 +97,9 @@ class PilotSession:
         return self._log_size < LOG_WINDOW_SIZE
 
     def record_usages(self, usages: list[WorkerUsage]) -> None:
-        self._usages = usages
+        """Call it every `HEARTBEAT_INTERVAL`."""
+        if next(self._report_numbers) % self._heartbeat_period == 0:
+            self._usages = usages
 
     def take_frame(self) -> PilotFrame | None:
         offset = self._sent_count - self.acknowledged_count
