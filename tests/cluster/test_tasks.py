@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 from collections import Counter
+from pathlib import Path
 
 import psutil
 import pytest
@@ -302,3 +303,52 @@ def test_job_without_tasks_frees_the_slot_of_each_share_that_ends(testbed, tmp_p
         return second.wait(TIMEOUT).state, first.wait(TIMEOUT).state
 
     assert testbed.run_function("east", run_beside_slow_share) == ("completed", "completed")
+
+
+def test_large_logs_arrive_whole_and_once_while_the_agent_keeps_restarting(testbed, tmp_path):
+    def list_runs():
+        return (tmp_path / "runs").read_text().split() if (tmp_path / "runs").exists() else []
+
+    script = f"{SUM_SCRIPT}; seq -f '{{index}} %.0f' 300000; until [ -e $shared/finish-{{index}} ]; do sleep 0.05; done"
+    job_id = testbed.run_function("east", lambda: submit_tasks(script, tmp_path).id)
+    command = ["costage", "logs", "--follow", str(job_id)]
+    with (tmp_path / "followed").open("w") as output:
+        follower = testbed.start_command("east", command, stdout=output)
+    for count in range(len(PATHS)):
+        wait_until(lambda count=count: len(list_runs()) > count, TIMEOUT)
+        (tmp_path / f"finish-{list_runs()[count]}").touch()
+        if count % 3 == 0:
+            testbed.faults.kill_process("agent-east")
+            testbed.faults.restart_process("agent-east")
+    testbed.wait_until_ready()
+    assert testbed.run_function("east", check_result, job_id).attempt == 0 and list_repeated_tasks(tmp_path) == []
+    expected = [f"{index} {number}" for index in range(len(PATHS)) for number in range(1, 300_001)]
+    is_equal = testbed.run_command("east", ["costage", "logs", str(job_id)], check=True).stdout.splitlines() == expected
+    assert is_equal and follower.wait(TIMEOUT) == 0
+    is_equal = (
+        sorted((tmp_path / "followed").read_text().splitlines(), key=lambda line: int(line.split()[0])) == expected
+    )
+    assert is_equal
+
+
+def test_agent_with_an_old_journal_starts_no_task_twice_in_one_attempt(testbed, tmp_path):
+    def list_starts():
+        return (tmp_path / "starts").read_text().splitlines() if (tmp_path / "starts").exists() else []
+
+    script = "echo {index} ${COSTAGE_FILE_LIST%/run/*} >> $shared/starts; "
+    script += f"until [ -e $shared/begin ]; do sleep 0.1; done; {WAITING_SCRIPT}"
+    job_id = testbed.run_function("east", lambda: submit_tasks(script, tmp_path).id)
+    wait_until(lambda: len(list_starts()) == 2, TIMEOUT)
+    journal_path = Path(list_starts()[0].split()[1], "journal")
+    old_journal = journal_path.read_bytes()
+    (tmp_path / "begin").touch()
+    wait_until(lambda: len(list_starts()) == 8, TIMEOUT)
+    # The rest of the disk is current, so only the pilot's counts reveal the loss.
+    testbed.faults.kill_process("agent-east")
+    journal_path.write_bytes(old_journal)
+    testbed.faults.restart_process("agent-east")
+    testbed.wait_until_ready()
+    wait_until(lambda: len(list_starts()) > 8, TIMEOUT)
+    (tmp_path / "finish").touch()
+    assert testbed.run_function("east", check_result, job_id).attempt == 1
+    assert len(set(list_starts())) == len(list_starts())
