@@ -191,3 +191,41 @@ def test_jobs_keep_their_order_while_space_is_ample(create_model):
     model = create_model({"a": 30, "b": 30, "small": 1})
     views = [model.wait_for_state(job_id, "completed") for job_id in submit_alternating_jobs(model)]
     assert views == sorted(views, key=lambda view: view.started_at)
+
+
+def test_full_sites_exchange_the_datasets_of_their_waiting_jobs(create_model):
+    sites = (*ONE_CACHE_SITES, Site("west", 20, ONE_CACHE_SITES[1].servers))
+    model = create_model({"a": 65, "b": 65}, sites=sites)
+    for name, site in (("a", "west"), ("b", "east")):
+        model.run_job(f"/data/{name}", kind=JobKind.STAGE, site=site)
+    job_ids = [
+        model.submit(f"/data/{name}", site=site, worker_count=20, rate=50e6, user=name)
+        for name, site in (("a", "east"), ("b", "west"))
+    ]
+    for job_id in job_ids:
+        model.wait_for_state(job_id, "completed", timeout=60)
+    assert model.summarize_tape().amplification == 1
+
+
+def test_output_moves_the_file_of_a_waiting_job_instead_of_evicting_it(create_model):
+    model = create_model({"a": 72, "small": 1}, sites=TWO_CACHE_SITES, recall_window=1)
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    writer_id = model.submit("/data/small", worker_count=1, runtime=10)
+    model.profiles[writer_id] = model.profiles[writer_id]._replace(output_fraction=8)
+    blocker_id = model.submit("/data/small", worker_count=1, runtime=60, user="blocker")
+    model.wait_for_state(blocker_id, "running")
+    waiting_id = model.submit("/data/a", worker_count=20)
+    for job_id in (writer_id, waiting_id):
+        model.wait_for_state(job_id, "completed")
+    assert model.summarize_tape().amplification == 1
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_slow_recalls_of_a_task_job_do_not_lengthen_the_predicted_run_time(create_model, has_failover):
+    model = create_model({"a": 10}, tape=Tape(drives=1, rate=5e6))
+    job_id = model.submit("/data/a", files_per_task=1, runtime=5, time_limit=20)
+    model.advance(80)
+    if has_failover:
+        model.restart_broker()
+    model.wait_for_state(job_id, "completed")
+    assert model.core.scheduler._lifecycle.runtimes.predict_runtime(model.state.jobs[job_id]) < 7

@@ -13,8 +13,6 @@ from costage.broker.admission.space import USABLE_FRACTION, SpacePlanner
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.staging import Stager
 from costage.broker.context import BrokerContext
-from costage.broker.jobs.bookings import Proposal, SourceUse
-from costage.broker.storage.space import Integers
 from costage.broker.tape.queue import TapeQueue
 from costage.broker.tape.quotas import RecallQuotas
 from costage.broker.tape.read_plan import ModelSite, ReadModel
@@ -291,7 +289,7 @@ class TapePrefetcher:
         ):
             use_times[id(group.model)] = time
             use_sites[id(group.model)] = all_sites[site_index] if time < math.inf else group.request.site
-        full_sites: set[str] = set()
+        full_sites, allowances = set[str](), [each for each in self._space.allowances if not each.includes_spooled]
         groups.sort(key=lambda group: use_times[id(group.model)])
         for is_local in (True, False):
             for group in groups:
@@ -303,7 +301,7 @@ class TapePrefetcher:
                     filling = self._index.get_filling(file_ids) * self._index.is_recalling[file_ids]
                     indexes = group.indexes[filling | self._index.pending[file_ids] == 0]
                     if len(indexes) and site not in full_sites and self._is_near(group.request, site):
-                        size = self._request_files(now, group.request, indexes, site)
+                        size = self._space.request_files(now, group.request.job_input, indexes, site, allowances)
                         excess_size -= size
                         if size < group.request.job_input.sizes[indexes].sum():
                             full_sites.add(site)
@@ -314,17 +312,3 @@ class TapePrefetcher:
         config, job = self._context.config, request.job_input.job
         link, tape_link = (config.get_link(source, request.site) for source in (site, config.movers[0].site))
         return not link or 2 * link.rate >= min(tape_link.rate if tape_link else math.inf, job.worker_count * job.rate)
-
-    def _request_files(self, now: float, request: PrefetchRequest, indexes: Integers, site: str) -> int:
-        """Request replicas of as many of the files as fit, and return their size."""
-        job_input, space, size = request.job_input, self._space, int(request.job_input.sizes[indexes].sum())
-        sources = np.zeros(len(job_input.sizes), self._index.mask_type)
-        sources[indexes] = self._index.site_bits[site]
-        proposal = Proposal(job_input, request.site, sources, {site: SourceUse(size, 0)})
-        for allowance in (each for each in space.allowances if not each.includes_spooled):
-            if space.estimate_budget(now, job_input, allowance, site) >= size and space.has_space(
-                now, proposal, allowance
-            ):
-                space.request_replicas(now, proposal, allowance)
-                return size
-        return self._request_files(now, request, indexes[: len(indexes) // 2], site) if len(indexes) > 1 else 0

@@ -56,6 +56,8 @@ class ReadPlanner:
             if job_indexes := group.model.holder_indexes + group.model.task_job_indexes:
                 cartridge = group.model.cartridge
                 rank = ranks.get(int(group.file_ids[0]), len(ranks) + min(job_indexes) if cartridge else -1)
+                if not previous and cartridge in model.drive_cartridges:
+                    rank = -1  # A new leader continues its predecessor's mounts.
                 steps[rank, cartridge, 0 if cartridge else index].append(index)
         has_converged = previous and previous.best_schedule.cost > (1 - _MIN_GAIN) * previous.initial_cost
         self._slice_count = _SLICE_COUNTS[not has_converged or not set(job_ids) <= set(self._job_ids)]

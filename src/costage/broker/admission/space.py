@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -13,7 +13,7 @@ from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.cache.space import CacheSpace, Contents
 from costage.broker.cache.staging import Stager
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
-from costage.broker.jobs.bookings import Booking, BookingTable, Proposal
+from costage.broker.jobs.bookings import Booking, BookingTable, Proposal, SourceUse
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import WaitCause, WaitReason
 from costage.broker.storage.space import OUTPUT_RESERVE, Integers
@@ -21,6 +21,8 @@ from costage.model.striping.geometry import get_stored_size
 from costage.model.units import format_size
 
 _RETRY_FRACTION = 0.8
+_FREE_SPACE = Allowance(-1)
+"""It evicts nothing."""
 USABLE_FRACTION = 0.85
 """The part of all caches that plans count on. Uneven servers, outputs and second replicas take the rest."""
 MAX_OVERTAKE_COUNT = 8
@@ -232,6 +234,22 @@ class SpacePlanner:
             files = self._context.namespace.get_files(file_ids)
             self._stager.request_replicas(now, site, filter(None, map(files.get, file_ids)), allowance)
 
+    def request_files(
+        self, now: float, job_input: JobInput, indexes: Integers, site: str, allowances: Sequence[Allowance]
+    ) -> int:
+        """Request unpinned replicas of as many of the job's files at `indexes` as fit, and return their size."""
+        size, sources = int(job_input.sizes[indexes].sum()), np.zeros(len(job_input.sizes), self._index.mask_type)
+        sources[indexes] = self._index.site_bits[site]
+        proposal = Proposal(job_input, site, sources, {site: SourceUse(size, 0)})
+        for allowance in allowances:
+            if self.estimate_budget(now, job_input, allowance, site) >= size and self.has_space(
+                now, proposal, allowance
+            ):
+                self.request_replicas(now, proposal, allowance)
+                return size
+        half = indexes[: len(indexes) // 2]
+        return self.request_files(now, job_input, half, site, allowances) if len(half) else 0
+
     def cancel_requests(self, now: float, file_ids: list[int]) -> None:
         self.active_at, self._inactive_since, self._idle_since = now, math.inf, math.inf
         self._context.timers.reset_timer("inactive")
@@ -301,6 +319,9 @@ class SpacePlanner:
             # Otherwise the next copies would evict the earlier ones, which are surplus while their sources exist.
             self.cache.evict_replicas(now, site, victims[np.isin(tiers, (Tier.SURPLUS, Tier.QUEUED_SURPLUS))].tolist())
             self._stager.copy_replicas(now, site, victims[tiers == Tier.QUEUED_LAST].tolist(), UNNEEDED)
+            # If the other sites are full too, each file that comes from there makes space for one that leaves.
+            if len(indexes := np.flatnonzero(is_new & (self._index.get_reachable(job_input.file_ids) > 0))):
+                self.request_files(now, job_input, indexes, site, [_FREE_SPACE])
 
     def release_claims(self, job_id: int) -> None:
         self.claims = {site: claim for site, claim in self.claims.items() if claim.job_id != job_id}

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from costage.broker.cache.eviction import RECALLABLE, UNNEEDED, UNPINNED, UNRETAINED, Allowance
+from costage.broker.cache.eviction import RECALLABLE, REDELIVERABLE, UNNEEDED, UNPINNED, UNRETAINED, Allowance
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.cache.space import CacheSpace, Contents
 from costage.broker.context import BrokerContext, SpaceRequest
@@ -306,8 +306,8 @@ class Stager:
         all_requests, context.space_requests = context.space_requests, {}
         if not all_requests:
             return
-        steps = [(Allowance(0, self._space.order.short_deferral), False), (UNRETAINED, False), (UNNEEDED, False)]
-        # A save waits for a job's end, or a copy to another site, before it costs a queued job a recall window.
+        steps = [(Allowance(0, self._space.order.short_deferral), False), (UNNEEDED, False), (REDELIVERABLE, False)]
+        # A save waits for a job's end, or a copy to another site, before it costs a queued job a recall.
         stalled_sites = [
             site for site, each in self._shortages.items() if self._must_evict_needed_files(now, site, each)
         ]
