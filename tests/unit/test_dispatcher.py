@@ -195,6 +195,8 @@ def test_deferred_submissions_delay_the_job_with_their_reason_and_never_end_it()
         dispatcher.handle_tick()
         assert not dispatcher.has_ended() and dispatcher.build_progress().backend_wait == deferral
     assert 100 <= request_count < 110
+    dispatcher.handle_grant(TaskGrant(1, 2, 0, b""))
+    assert dispatcher.build_progress().backend_wait == BackendWait(), "a job without ready tasks needs no pilot"
 
 
 def test_job_runs_as_soon_as_one_pilot_has_joined_whatever_the_backend_has_last_said():

@@ -512,9 +512,8 @@ class Dispatcher:
             if pilot.wait and not pilot.wait.reason_code:
                 return pilot.wait
             wait = wait or pilot.wait
-        return (
-            wait or self._deferral or (None if self._pilots or self._get_width() or not self._grant else BackendWait())
-        )
+        needs_pilots = self._pilots or self._get_width() or not self._grant
+        return (wait or self._deferral) if needs_pilots else BackendWait()
 
     def sum_usages(self) -> tuple[WorkerUsage, ...]:
         """Return each worker's totals, over the pilots that have run it in turn."""
