@@ -99,6 +99,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [tape-limits](tape-limits.md) | What no mover can decide, the remaining second reads, and the mocks' sources |
 | [tape-plan](tape-plan.md) | Planning tape reads by cartridge |
 | [task-dispatch](task-dispatch.md) | Handing out tasks |
+| [pilots](pilots.md) | One connection in place of the job directory; Slurm arrays |
 | [whole-results-review](whole-results-review.md) | A second reading of the correctness fixes |
 | [worker-metering](worker-metering.md) | Measuring a worker's waiting |
 | [worker-results](worker-results.md) | When a worker's result is whole |

@@ -1,6 +1,7 @@
 # Handing out tasks
 
 How a job's tasks reach its workers. [attempts-and-tasks.md](attempts-and-tasks.md) covers how their outputs count once.
+[pilots.md](pilots.md) has since replaced the claims and the Slurm job for each worker.
 
 ## Decisions
 
