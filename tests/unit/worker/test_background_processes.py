@@ -1,11 +1,14 @@
 """Processes that outlast their command are killed. That fails the task only if its result may be partial."""
 
 import json
+import os
+import shlex
 import subprocess
 import sys
 
 import pytest
 
+from tests.programs import require_programs
 from tests.unit.worker.local_job import read_tree
 
 PROGRAM = """
@@ -27,7 +30,17 @@ MAPPER = f"""{sys.executable} -c 'import ctypes, os, sys, time
 libc, descriptor = ctypes.CDLL(None), os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
 os.write(descriptor, b"half"); libc.mmap(None, 4, 3, 1, descriptor, 0); os.close(descriptor)
 open(os.environ["TMPDIR"] + "/started", "w").close(); time.sleep(600)'"""
+THREAD_WRITER = f"""{sys.executable} -c 'import ctypes, os, threading, time
+os.write(os.open("part", os.O_WRONLY | os.O_CREAT), b"half"); threading.Thread(target=time.sleep, args=[600]).start()
+open(os.environ["TMPDIR"] + "/started", "w").close(); ctypes.CDLL(None).pthread_exit(None)'"""
 START = "touch $TMPDIR/started"
+WRITER = f"exec > part; printf half; {START}; sleep 600"
+
+
+def build_container_script(script):
+    """Return a script that runs `script` where a bind mount gives the working directory another path."""
+    script = f"mount --bind . $TMPDIR/srv; cd $TMPDIR/srv; {script}"
+    return f"mkdir $TMPDIR/srv; exec unshare -Urm sh -ec {shlex.quote(script)}"
 
 
 @pytest.fixture
@@ -35,7 +48,8 @@ def run_task(tmp_path):
     def run_task(background_script, *output_globs):
         script = f"echo 1 > h; ({background_script}) & until [ -e $TMPDIR/started ]; do sleep 0.05; done"
         command = [sys.executable, "-c", PROGRAM, tmp_path, script.replace("ROOT", str(tmp_path)), *output_globs]
-        return json.loads(subprocess.check_output(command, timeout=60))
+        prefix = [] if os.geteuid() else ["setpriv", "--bounding-set=-sys_ptrace"]
+        return json.loads(subprocess.check_output([*prefix, *command], timeout=60))
 
     for name in ("costage-mount-0", "counters"):
         (tmp_path / name).mkdir()
@@ -73,7 +87,19 @@ def test_leftover_reader_of_the_inputs_fails_the_task(run_task, tmp_path, script
     assert read_tree(tmp_path / "source") == {}
 
 
-@pytest.mark.parametrize("script", [f"exec > part; printf half; {START}; sleep 600", f"{MAPPER} part"])
+@pytest.mark.parametrize(
+    "script",
+    [
+        pytest.param(WRITER, id="descriptor"),
+        pytest.param(f"{MAPPER} part", id="mapping"),
+        pytest.param(f"exec > new; printf half; ln new part; rm new; {START}; sleep 600", id="hard link"),
+        pytest.param(THREAD_WRITER, id="exited main thread"),
+        pytest.param(build_container_script(WRITER), id="container", marks=require_programs("unshare")),
+        pytest.param(
+            build_container_script(f"{MAPPER} part"), id="mapping in a container", marks=require_programs("unshare")
+        ),
+    ],
+)
 @pytest.mark.parametrize("output_globs", [[], ["h"], ["*"]])
 def test_file_that_a_killed_process_had_open_for_writing_is_incomplete(run_task, tmp_path, script, output_globs):
     notices, outputs = run_task(script, *output_globs)
@@ -84,6 +110,12 @@ def test_file_that_a_killed_process_had_open_for_writing_is_incomplete(run_task,
     else:
         assert read_tree(tmp_path / "source") == {"h": "1\n", "part.incomplete": "half"}
         assert "incomplete: 'part'" in notices["processes_killed"]
+
+
+def test_leftover_process_that_cannot_be_inspected_fails_the_task(run_task, tmp_path):
+    script = MAPPER.replace('os.write(descriptor, b"half")', 'libc.prctl(4, 0); os.write(descriptor, b"half")')
+    assert "cannot be inspected" in run_task(f"{script} part")[0]["background_process"]  # 4 is PR_SET_DUMPABLE.
+    assert read_tree(tmp_path / "source") == {}
 
 
 def test_failed_command_does_not_wait_for_its_processes(tmp_path):

@@ -17,7 +17,7 @@ from costage.model.processes import get_program_name, list_descendants, read_nam
 from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
 from costage.worker.log import ErrorLog, OutputLog
-from costage.worker.process.leftovers import list_written_files, uses_storage, waits_for_mount
+from costage.worker.process.leftovers import is_inspectable, list_written_files, uses_storage, waits_for_mount
 from costage.worker.process_tree import kill_descendants, stop_processes, terminate_descendants
 
 DRAIN_TIMEOUT = 1.0
@@ -232,9 +232,15 @@ class _RunningCommand:
                 "exited, and was killed: wait for background processes, or end them"
             )
             return CommandReply(reason_code="background_process", reason=reason)
+        if hidden_names := {get_program_name(item) for item in process_ids if not is_inspectable(item)}:
+            reason = (
+                f"{min(hidden_names)!r} was killed {DESCENDANT_TIMEOUT:g} s after the command had exited, and its open "
+                "files cannot be inspected, so any may be incomplete: wait for background processes, or end them"
+            )
+            return CommandReply(reason_code="background_process", reason=reason)
         return CommandReply(
             killed_names=list(map(get_program_name, process_ids)),
-            incomplete_paths=[os.fsencode(path) for item in process_ids for path in list_written_files(item)],
+            incomplete_paths=list(map(os.fsencode, list_written_files(process_ids, request.directory))),
         )
 
 
