@@ -184,6 +184,19 @@ def test_job_ends_after_repeated_failed_starts_with_their_cause(is_joint):
     assert attempt.dispatcher.has_ended() and "/opt/python does not" in attempt.dispatcher.get_interruption().reason
 
 
+def test_lost_pilots_that_had_started_a_task_are_no_failed_starts_after_a_restart():
+    attempt, loss_count = Attempt(1), 2 * MAX_FAILED_START_COUNT
+    for rank in range(loss_count):
+        attempt.join_pilots(rank)
+        assert attempt.start_task(rank, 0) is not None
+        attempt.advance_ticks(1)  # A start is in the journal by the next tick.
+        del attempt.sessions[rank]
+        attempt.restart_agent()
+        attempt.end_pilot(rank)
+    attempt.restart_agent()
+    assert attempt.requested_ranks == list(range(loss_count + 1)) and not attempt.dispatcher.has_ended()
+
+
 def test_deferred_submissions_delay_the_job_with_their_reason_and_never_end_it():
     dispatcher, deferral = Dispatcher(Attempt(2).opening), BackendWait("slurm_pending", "AssocMaxSubmitJobLimit")
     dispatcher.handle_grant(TaskGrant(1, 1, 2, encode_task_set([0, 1])))

@@ -136,3 +136,14 @@ def test_job_whose_submission_got_no_reply_is_cancelled(install_stub, tmp_path):
     )
     asyncio.run(submit_twice())
     assert (tmp_path / "scancel.calls").read_text() == "6\n"
+
+
+def test_cancellation_is_repeated_until_the_pilots_end(install_stub, tmp_path):
+    """The first `scancel` fails, and the second has no effect."""
+    install_stub("scancel", "[ $(wc -l < scancel.calls) = 3 ] && touch cancelled; [ $(wc -l < scancel.calls) != 1 ]")
+    install_stub(
+        "squeue", "[ -e cancelled ] && state=CANCELLED || state=RUNNING; echo costage-7-0-0 7 0-1 $state N/A 0 None"
+    )
+    (backend := create_backend()).cancel_pilots(group := PilotGroup("7", 0, 2, False), [0, 1])
+    asyncio.run(watch_groups(backend, [group]))
+    assert (tmp_path / "scancel.calls").read_text() == "7_0 7_1\n" * 3

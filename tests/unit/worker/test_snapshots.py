@@ -1,6 +1,7 @@
 """The copy of the submit directory: what it holds, what matches `--output` in it, and when it is removed."""
 
 import asyncio
+import stat
 import subprocess
 import sys
 from unittest.mock import Mock
@@ -256,3 +257,11 @@ def test_copied_file_may_be_moved_into_an_output_and_extended(run_task):
 
 def test_rewritten_trial_result_may_be_renamed(run_task):
     assert run_task("seq 1 > sum", "out/*", "seq 2 > sum; mkdir out; mv sum out")[0] == {"out/sum": "1\n2\n"}
+
+
+def test_mount_point_is_linked_and_not_listed(tmp_path, monkeypatch):
+    job = LocalJob(tmp_path, "mkdir mounted plain; touch mounted/a plain/b")
+    monkeypatch.setattr("os.path.ismount", lambda path: str(path).endswith("/mounted"))
+    entries = snapshots.SnapshotBuilder(str(job.source), [], ["out"]).build_snapshot().entries
+    file_types = {entry.name: stat.S_IFMT(entry.mode) for entry in entries}
+    assert file_types == {b"mounted": stat.S_IFLNK, b"plain": stat.S_IFDIR, b"plain/b": stat.S_IFREG}
