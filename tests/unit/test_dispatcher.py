@@ -311,3 +311,12 @@ def test_agents_own_cancellation_does_not_cancel_the_job_after_a_restart():
     assert attempt.cancelled_ranks == [0, 0]
     attempt.end_pilot(0, Interruption(JobState.CANCELLED, "cancelled", ""))
     assert not attempt.dispatcher.get_interruption() and not attempt.sessions[1].is_stopping
+
+
+def test_share_that_has_ended_causes_no_queries_while_its_allocation_runs():
+    (attempt := Attempt(2, is_joint=True)).join_pilots(0, 1)
+    for rank, expected in [(0, False), (1, True)]:
+        attempt.sessions[rank].add_event(api.PilotClosed([]))
+        attempt.deliver_messages()
+        attempt.dispatcher.handle_disconnection(rank)
+        assert attempt.dispatcher.handle_tick() == expected

@@ -6,15 +6,19 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from costage.agent.compute import journal, records, runner
+from costage.agent.compute.attempt_run import AttemptRun
 from costage.agent.compute.attempt_store import AttemptStore
 from costage.agent.compute.backend import PilotStatus
 from costage.agent.compute.directories import AttemptDirectory
+from costage.agent.compute.dispatcher import Effects
+from costage.agent.compute.logs import LogSource, read_logs
 from costage.agent.compute.tracker import Attempt
 from costage.model.errors import UsageError
 from costage.model.jobs import Job, JobPlan, JobSpec, JobState, JobStatus, RevokePolicy
 from costage.model.state import ClusterState
 from costage.model.tasks import encode_task_set
 from costage.protocol import pilot_api as api
+from costage.protocol.job_api import LogCursor, ReadLogs
 from costage.protocol.service_api import JobReport
 
 
@@ -137,3 +141,13 @@ def test_results_count_only_for_the_retry_that_produced_them(tmp_path, backend, 
         launch_attempt=launch_attempt,
     )
     assert (report.state, launch_attempt.called) == (expected_state, expected_state == "failed")
+
+
+def test_logs_of_a_running_attempt_include_the_success_that_selects_them(tmp_path):
+    """A job whose tasks have all committed can complete before its pilots have exited."""
+    events = api.TaskStarted(0), api.LogWritten(0, "stdout", b"result")
+    later_records = [FINISHED_RECORDS[0], *(records.EventReceived(0, event) for event in events)]
+    run = AttemptRun(directory := write_journal(tmp_path / "1-0-0", later_records), Mock(), Mock())
+    asyncio.run(run._save_records(Effects([records.EventReceived(0, api.TaskSucceeded(0))])))
+    logs = read_logs({0: LogSource(directory, run.log_size)}, ReadLogs(1, LogCursor()), False, {0: 0})
+    assert [chunk.data for chunk in logs.chunks] == [b"result"]

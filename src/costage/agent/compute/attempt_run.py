@@ -99,7 +99,7 @@ class AttemptRun:
         self._owner = owner
         self.dispatcher, self._journal = load_dispatcher(directory)
         self.log_size = self._journal.size
-        """The part of the journal that has all of its durable log records."""
+        """The part of the journal that has every durable `LogWritten`, and every `TaskSucceeded` that selects a log."""
         self.launch = directory.read_launch()
         self._gateway_names = directory.read_gateway_names()
         self._gateway_lock = asyncio.Lock()
@@ -217,7 +217,7 @@ class AttemptRun:
             self.kill_pilots()
             return False
         if any(
-            isinstance(record, records.EventReceived) and isinstance(record.event, api.LogWritten)
+            isinstance(record, records.EventReceived) and isinstance(record.event, api.LogWritten | api.TaskSucceeded)
             for record in effects.new_records
         ):
             self.log_size = self._journal.size

@@ -219,7 +219,11 @@ class Dispatcher:
         self._joint_tick_count += self.tasks.count_free_workers() > 0
         has_reconnection, self._has_reconnection = self._has_reconnection, False
         has_silent_pilot, self._is_save_due = False, True
+        # Pilots with a joint start share one allocation, which ends with the last of them.
+        is_allocation_busy = self.opening.has_joint_start and not all(each.closing for each in self._pilots.values())
         for rank, pilot in self._pilots.items():
+            if pilot.closing and is_allocation_busy:
+                continue
             if not pilot.instance_id or pilot.is_cancelled or (pilot.wait and pilot.wait.reason_code == SUSPENDED_CODE):
                 pilot.missed_count = min(pilot.missed_count, 0)
                 continue
@@ -241,8 +245,7 @@ class Dispatcher:
             )
             kind = NoticeKind.REVOKED if self.opening.has_joint_start else NoticeKind.WARNING
             self.notices.append(Notice(kind, UNRESPONSIVE_CODE, reason))
-        # Pilots with a joint start share one allocation.
-        if not self.opening.has_joint_start or all(each.closing for each in self._pilots.values()):
+        if pilot.closing or not self.opening.has_joint_start:
             self._cancel_pilot(rank)
 
     def seal_attempt(self, reason: str) -> None:
