@@ -9,6 +9,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [attempts-and-tasks](attempts-and-tasks.md) | Attempts, tasks and partial results |
 | [baseline](baseline.md) | The baseline |
 | [benchmark-scale](benchmark-scale.md) | The scale of the main benchmark |
+| [block-cpu](block-cpu.md) | CPU time of block traffic |
 | [bugs-block-server](bugs-block-server.md) | Bugs in the block server |
 | [bugs-control-state](bugs-control-state.md) | Bugs in the control state and in saving outputs |
 | [bugs-interfaces](bugs-interfaces.md) | Bugs in the user interfaces and their security |
@@ -77,6 +78,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [review](review.md) | Review against external sources |
 | [read-cost](read-cost.md) | The cost of a read after the rewrite |
 | [small-file-reads](small-file-reads.md) | The start of jobs with small files |
+| [scan-failover](scan-failover.md) | Scans beside slow disks, lost hosts and repairs |
 | [scan-waits](scan-waits.md) | Where a scan's waiting went |
 | [run-timing](run-timing.md) | When a run is loaded |
 | [scheduler-rewrite](scheduler-rewrite.md) | The scheduler's rewrite, and the simulation that guided it |
