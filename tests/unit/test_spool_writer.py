@@ -51,6 +51,7 @@ def spool(tmp_path):
 @pytest.fixture
 def idle_hasher(monkeypatch):
     monkeypatch.setattr(spool_writer, "HASH_INTERVAL", 3600)
+    monkeypatch.setattr(spool_writer, "HASH_BATCH_SIZE", 2 * SIZE)
 
 
 def recall_file(spool, file, drive=None, handle_block=lambda block: None):

@@ -34,7 +34,8 @@ from costage.transfer.buffers import allocate_bytes
 MAX_DISK_FRACTION = 0.9
 SPARE_FRACTION = 0.05
 """With the spare files, the spool may exceed its capacity by this part."""
-SPARE_LIFETIME = 10.0
+SPARE_LIFETIME = 300.0
+"""It outlasts a mount, and a wait for cache space."""
 MAX_SPARE_COUNT = 256
 """Delivered data files are kept to be overwritten, which allocates no page cache (journal/staging-rate.md)."""
 MAX_TRUNCATION_SIZE = 256 * BLOCK_SIZE

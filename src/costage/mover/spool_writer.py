@@ -20,9 +20,11 @@ from costage.model.striping.geometry import BLOCK_SIZE, get_block_size
 from costage.model.striping.tags import TAGS_SIZE, TaggedBlock, tag_block
 from costage.tape.drive import TapeReadError
 
-HASH_INTERVAL = 0.02
-"""Hashing in batches saves a thread switch for each chunk."""
-MAX_UNHASHED_SIZE = 128 * BLOCK_SIZE
+HASH_BATCH_SIZE = 4 * BLOCK_SIZE
+"""Batches save a thread switch for each chunk. Larger ones leave the processor's cache, and delay the file's end."""
+HASH_INTERVAL = 0.05
+"""The longest time for which a smaller batch waits."""
+MAX_UNHASHED_SIZE = 32 * BLOCK_SIZE
 """Beyond it the drive's thread hashes too, which bounds the memory, and what a power loss drops."""
 
 MIN_PIPELINED_SIZE = 8 * BLOCK_SIZE
@@ -65,7 +67,8 @@ class SpoolWriter:
             os.ftruncate(self._data, file.size)
             self._close_files = stack.pop_all().close
         self._unhashed_chunks: deque[bytes] = deque()
-        self._is_closed = threading.Event()
+        self._has_batch = threading.Event()
+        self._is_closed = False
         self._lock = threading.Lock()
         """Guards the following attributes."""
         self._hasher = Hasher(get_algorithm(file.checksum))
@@ -93,21 +96,33 @@ class SpoolWriter:
         """Pass on a chunk that the data file has."""
         self._unhashed_chunks.append(bytes(chunk))
         self.size += len(chunk)
-        if self._length is None or self._error or self.size - self._hashed_size > MAX_UNHASHED_SIZE:
-            self._hash_chunks()
+        if self._length is None or self._error:
+            self._hash_batch()
+        while self.size - self._hashed_size > MAX_UNHASHED_SIZE:
+            self._hash_batch(MAX_UNHASHED_SIZE)
+        if self.size - self._hashed_size >= HASH_BATCH_SIZE:
+            self._has_batch.set()
 
     def _hash_periodically(self) -> None:
         with contextlib.suppress(Exception):  # The drive's thread raises it from `_error`.
-            while not self._is_closed.wait(HASH_INTERVAL):
-                self._hash_chunks()
+            while not self._is_closed:
+                self._has_batch.wait(HASH_INTERVAL)
+                self._has_batch.clear()
+                self._hash_batch()
+                while self.size - self._hashed_size >= HASH_BATCH_SIZE:
+                    self._hash_batch()
 
-    def _hash_chunks(self) -> None:
+    def _hash_batch(self, tolerated_size: int = 0) -> None:
+        """Hash the next chunks, unless at most `tolerated_size` bytes are left once the lock is free."""
         with self._lock:
             if self._error:
                 raise self._error
             try:
-                chunks = [self._unhashed_chunks.popleft() for _ in range(len(self._unhashed_chunks))]
-                if blocks := [block for chunk in chunks for block in self._hash_chunk(chunk)]:
+                blocks: list[TaggedBlock] = []
+                end = min(self._hashed_size + HASH_BATCH_SIZE, self.size - tolerated_size)
+                while self._hashed_size < end:
+                    blocks += self._hash_chunk(self._unhashed_chunks.popleft())
+                if blocks:
                     _write_at(self._tags, b"".join(block.tags for block in blocks), blocks[0].number * TAGS_SIZE)
                     self._handle_blocks(blocks)
             except Exception as error:
@@ -132,9 +147,12 @@ class SpoolWriter:
 
     def close(self) -> None:
         """Hash the remaining chunks. If their tags cannot be written, the length record stays."""
-        self._is_closed.set()
+        self._is_closed = True
+        self._has_batch.set()
         try:
-            self._hash_chunks()
+            while self._hashed_size < self.size:
+                self._hash_batch()
+            self._hash_batch()  # This waits for the tags of the other thread's last batch, and raises its error.
             if self._length is not None and (self.size == self._file.size or self._paths.read_length() <= self.size):
                 self._paths.length.unlink(missing_ok=True)
         finally:
