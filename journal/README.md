@@ -56,6 +56,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |
 | [limits-and-contradictions](limits-and-contradictions.md) | The verdict on each limit and contradiction of release 0.2.0 |
 | [makespan](makespan.md) | The makespan at full rate, and standstills of a full cache |
+| [makespan-attribution](makespan-attribution.md) | Why a real run is slower than its simulation |
 | [missed-faults](missed-faults.md) | What the random checks missed |
 | [monitoring](monitoring.md) | Where metrics and the status page are served |
 | [mount](mount.md) | The mount |
@@ -63,6 +64,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [page-cache-fills](page-cache-fills.md) | How the mount fills the page cache |
 | [open-faults](open-faults.md) | Open faults, their tests, and missed speed targets |
 | [parity-or-copies](parity-or-copies.md) | Parity or copies, and the block size |
+| [plan-order](plan-order.md) | Starting jobs in the order of the read plan |
 | [planning-slices](planning-slices.md) | Planning in short slices |
 | [prefetching](prefetching.md) | Random and sparse readers beside a straggler |
 | [promise-coverage](promise-coverage.md) | Which promises were checked, at which commit and how |

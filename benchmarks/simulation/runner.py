@@ -41,6 +41,8 @@ class DataPath(NamedTuple):
     """The part of a link's unreserved rate that transfers get."""
     scan_efficiency: float = 1.0
     """The part of its time in which a scanning worker does not wait, while disks and links keep up."""
+    drive_efficiency: float = 1.0
+    """The part of its rate at which a drive reads inside a file."""
 
 
 def _accelerate_config(config: ClusterConfig, factor: float) -> ClusterConfig:
@@ -76,6 +78,8 @@ class Simulation:
         mount_policy = mount_policy and mount_policy._replace(min_age=mount_policy.min_age / factor)
         self.model = model = ClusterModel(config, workload.files, mount_policy)
         model.network.latency, model.network.efficiency = STORAGE_LATENCY / factor, data_path.link_efficiency
+        for mover in model.drives.values():
+            mover.drive.efficiency = data_path.drive_efficiency
         model.outputs.uses_space = factor == 1
         model.slices_per_step = round(model.slices_per_step * factor)
         for name, site in model.sites.items():

@@ -18,6 +18,7 @@ class Drive:
         self.cartridge: str | None = None
         self.position = 0
         self.free_time = 0.0
+        self.efficiency = 1.0
 
     def _add_event(self, duration: float, **event: Any) -> None:
         self.free_time += duration + event.get("seek_time", 0)
@@ -35,7 +36,7 @@ class Drive:
     def read_file(self, file: FileInfo) -> float:
         """Return the end time of the read."""
         seek_time, self.position = self._tape.seek_time * (file.position != self.position), file.position + 1
-        duration = file.size / self._tape.drive_rate
+        duration = file.size / (self.efficiency * self._tape.drive_rate)
         self._add_event(duration, event="read", path=file.path, offset=0, length=file.size, seek_time=seek_time)
         return self.free_time
 
