@@ -8,7 +8,8 @@ vary by a whole run's 90 ms. A read could be answered from seven places.
 
 This entry supersedes the designs in `prefetching.md`, `start-up.md`, `substitutes.md`, `hot-files.md` and
 `steering-and-hedging.md`, the direct reader of `read-efficiency.md`, and the baskets of `mount.md`.
-[Page cache fills](page-cache-fills.md) and [scan waits](scan-waits.md) supersede its stores and its results.
+[Page cache fills](page-cache-fills.md) and [scan waits](scan-waits.md) supersede its stores and its results, and
+[mounted scans](mounted-scans.md) and [interleaved scans](interleaved-scans.md) parts of those.
 
 Unless stated otherwise, each figure is one run on an idle 8-core virtual machine, so small differences mean nothing.
 
