@@ -60,6 +60,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [missed-faults](missed-faults.md) | What the random checks missed |
 | [monitoring](monitoring.md) | Where metrics and the status page are served |
 | [mount](mount.md) | The mount |
+| [mover-stages](mover-stages.md) | The stages of a tape read |
 | [one-read-ahead](one-read-ahead.md) | One read-ahead for every scan |
 | [page-cache-fills](page-cache-fills.md) | How the mount fills the page cache |
 | [open-faults](open-faults.md) | Open faults, their tests, and missed speed targets |
@@ -91,6 +92,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [small-files](small-files.md) | The block size of small files |
 | [small-outputs](small-outputs.md) | Round trips of a small output |
 | [staging-pacing](staging-pacing.md) | Staging beside reserved reads |
+| [spool-copies](spool-copies.md) | Delivered files stay in the spool |
 | [staging-rate](staging-rate.md) | One mover at a drive's rate, and fills that do not wait |
 | [start-up](start-up.md) | The start of a job |
 | [starved-tasks](starved-tasks.md) | The task is the unit of starvation |
