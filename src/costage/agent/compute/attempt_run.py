@@ -201,6 +201,7 @@ class AttemptRun:
 
     async def _save_records(self, effects: Effects) -> bool:
         data = journal.encode_records(effects.new_records)
+        was_lost = self._journal.is_lost()  # The append gives a truncated file its length back.
         while True:
             try:
                 await asyncio.get_running_loop().run_in_executor(None, self._journal.append_data, data)
@@ -211,7 +212,7 @@ class AttemptRun:
                 if self.dispatcher.has_ended():
                     return False
                 await asyncio.sleep(SAVE_RETRY_DELAY)
-        if self._journal.is_lost():
+        if was_lost or self._journal.is_lost():
             self._is_journal_lost = True
             self.dispatcher.seal_attempt(f"{self.directory.journal_path} was removed or truncated")
             self.kill_pilots()
