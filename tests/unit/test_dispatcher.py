@@ -185,16 +185,19 @@ def test_job_ends_after_repeated_failed_starts_with_their_cause(is_joint):
 
 
 def test_lost_pilots_that_had_started_a_task_are_no_failed_starts_after_a_restart():
-    attempt, loss_count = Attempt(1), 2 * MAX_FAILED_START_COUNT
-    for rank in range(loss_count):
+    width = 2 * MAX_FAILED_START_COUNT
+    attempt = Attempt(width, ready_indexes=[])
+    for rank in range(width):  # Each pilot has a submission of its own.
+        attempt.set_grant(width, range(rank + 1))
         attempt.join_pilots(rank)
-        assert attempt.start_task(rank, 0) is not None
-        attempt.advance_ticks(1)  # A start is in the journal by the next tick.
-        del attempt.sessions[rank]
-        attempt.restart_agent()
-        attempt.end_pilot(rank)
+        assert attempt.start_task(rank, rank) == rank
+    attempt.advance_ticks(1)  # A start is in the journal by the next tick.
+    attempt.sessions.clear()
     attempt.restart_agent()
-    assert attempt.requested_ranks == list(range(loss_count + 1)) and not attempt.dispatcher.has_ended()
+    for rank in range(width):
+        attempt.end_pilot(rank)
+    attempt.set_grant(width)
+    assert attempt.requested_ranks == list(range(2 * width)) and not attempt.dispatcher.has_ended()
 
 
 def test_deferred_submissions_delay_the_job_with_their_reason_and_never_end_it():

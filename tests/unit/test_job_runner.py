@@ -115,6 +115,17 @@ def test_pilots_of_an_unknown_attempt_are_cancelled(tmp_path, backend, is_joint)
     assert backend.cancel_pilots.call_args.args[1] == [0, 1]
 
 
+@pytest.mark.parametrize("had_old_disk", [False, True])
+def test_journal_on_an_old_disk_is_sealed(tmp_path, backend, had_old_disk):
+    directory = write_journal(tmp_path / "jobs/1-0-0", [])
+    state = prepare_agent(tmp_path, JobStatus(1, JobState.RUNNING), Attempt(1, 0, 0.0, RevokePolicy.STOP, (0,)))
+    run_agent_until(
+        tmp_path, state, lambda each: any(report.state.is_final for report in each.reports), had_old_disk=had_old_disk
+    )
+    record_types = {type(record) for record, _ in journal.iterate_records(directory.journal_path)}
+    assert (records.AttemptSealed in record_types) == had_old_disk
+
+
 @pytest.mark.parametrize("name", ["handle", "journal"], ids=["release_0_3", "damaged"])
 def test_attempt_without_a_readable_journal_is_not_launched_again(tmp_path, backend, name):
     (path := tmp_path / "jobs/1-0-0/run").mkdir(parents=True)

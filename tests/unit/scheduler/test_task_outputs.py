@@ -260,6 +260,17 @@ def test_task_in_a_shared_directory_runs_again_only_if_it_is_resumable(
     assert model.state.job_statuses[1].attempt == 1
 
 
+def test_job_in_a_shared_directory_may_have_started_since_its_backup(create_model):
+    model = create_model({"a": 2})
+    model.submit("/data/a", worker_count=2, runtime=1000, uses_shared_directory=True)
+    model.call(CancelJob("1"), USER)
+    status = model.state.job_statuses[1]
+    assert status.started_at is None
+    model.core.context.apply(replace(status, state=JobState.FAILED, reason_code="restored"))
+    with pytest.raises(ConflictError, match="--shared-directory"):
+        model.call(RetryJob("1"), USER)
+
+
 def call_as_user(attempt):
     writer = copy.copy(attempt)
     writer.identity = USER
