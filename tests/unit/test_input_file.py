@@ -322,6 +322,17 @@ def test_next_task_is_buffered_although_the_first_may_repeat_its_file(session, r
         assert file.pread_chunks(0, BLOCK_SIZE)[0] is first_block
 
 
+def test_task_gets_read_ahead_although_an_earlier_prediction_of_its_file_has_expired(session, reserved_process):
+    with open_input(session, "/data/large") as file:
+        context, remote_file = file._context, file._file
+    reserved_process.file_order.add_sequence(["/data/first"], ["/data/large"])
+    with reserved_process.lock:
+        reserved_process._predict_window(context, remote_file, timeout=0.0)
+    wait_until(lambda: not reserved_process.predicted_windows)
+    reserved_process.prepare_first_file(context, remote_file, sink := EvictingSink())
+    wait_until(lambda: sink.offers, 10)
+
+
 def test_first_read_of_a_task_and_of_a_third_pass_needs_no_server(session, reserved_process):
     def read_predicted_file():
         window = wait_until(lambda: next(iter(read_ahead.predicted_windows.values()), None))
