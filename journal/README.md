@@ -47,6 +47,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [histories-after-the-rewrites](histories-after-the-rewrites.md) | Histories after the rewrites |
 | [history-checker](history-checker.md) | The history checker |
 | [hot-files](hot-files.md) | One small file with hundreds of readers |
+| [interleaved-scans](interleaved-scans.md) | Several scans in one file |
 | [job-environments](job-environments.md) | Job environments |
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
 | [large-inputs](large-inputs.md) | User commands on large inputs |
@@ -60,6 +61,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [missed-faults](missed-faults.md) | What the random checks missed |
 | [monitoring](monitoring.md) | Where metrics and the status page are served |
 | [mount](mount.md) | The mount |
+| [mounted-scans](mounted-scans.md) | Mounted scans within 5% |
 | [mover-stages](mover-stages.md) | The stages of a tape read |
 | [one-read-ahead](one-read-ahead.md) | One read-ahead for every scan |
 | [page-cache-fills](page-cache-fills.md) | How the mount fills the page cache |
