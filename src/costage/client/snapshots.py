@@ -3,13 +3,15 @@
 import base64
 import contextlib
 import hashlib
+import heapq
+import itertools
 import logging
 import os
 import re
 import stat
 import time
 import zlib
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path, PurePath
@@ -97,15 +99,16 @@ class SnapshotBuilder:
 
     def build_snapshot(self) -> DirectorySnapshot:
         files: list[tuple[PurePath, os.stat_result]] = []
-        directories, listed_count = deque([PurePath()]), 0
+        # Tasks share a linked directory, so the limit must exclude the largest ones, and not their small siblings.
+        directories, listed_count = [(False, 0, PurePath())], 0
         while directories:
-            directory = directories.popleft()
+            *_, directory = heapq.heappop(directories)
             # However full its parent is, a directory that the command names has its own allowance.
             children = self._list_children(directory, MAX_ENTRY_COUNT - listed_count * (not self._is_named(directory)))
-            listed_count += len(children)
+            listed_count += len(children) * bool(directory.parts)
             for name, status in children:
                 if stat.S_ISDIR(status.st_mode):
-                    (directories.appendleft if self._is_named(name) else directories.append)(name)
+                    heapq.heappush(directories, (not self._is_named(name), self._count_names(name), name))
                 else:
                     files.append((name, status))
         for name, status in sorted(files, key=lambda file: (self._rank_file(*file), file[1].st_size)):
@@ -122,6 +125,14 @@ class SnapshotBuilder:
             for name in names
             if not name.startswith(STATE_PREFIX) and self._overrides.get(str(directory / name), True)
         )
+
+    def _count_names(self, directory: PurePath) -> int:
+        """Count at most one more than MAX_ENTRY_COUNT."""
+        try:
+            with os.scandir(self._get_path(directory)) as children:
+                return sum(1 for _ in itertools.islice(children, MAX_ENTRY_COUNT + 1))
+        except OSError:
+            return 0
 
     def _is_named(self, name: PurePath) -> bool:
         return not self._words.isdisjoint(name.parts[:1])
@@ -147,7 +158,7 @@ class SnapshotBuilder:
         except OSError as error:
             if not directory.parts:
                 raise UsageError(f"cannot list the working directory {path}: {error.strerror}") from None
-            return self._use_in_place(directory)
+            return [] if isinstance(error, FileNotFoundError) else self._use_in_place(directory)
         if directory.parts:
             if directory.name.startswith(".") or os.path.ismount(path) or set(names) & set(_ENVIRONMENT_MARKERS):
                 return self._use_in_place(directory)
@@ -196,7 +207,7 @@ class SnapshotBuilder:
         size_limit = min(
             self._remaining_size, MAX_DATA_FILE_SIZE if self._rank_file(name, status) == 2 else MAX_TOTAL_SIZE
         )
-        with contextlib.suppress(OSError):
+        try:
             if stat.S_ISLNK(status.st_mode) and (os.path.isdir(path) or not self._may_be_output(name)):
                 target = os.path.relpath(
                     os.path.realpath(self._root / name.parent / os.readlink(path)), os.path.realpath(self._root)
@@ -214,6 +225,10 @@ class SnapshotBuilder:
                     return
                 self.oversized_names.append(str(name))
                 oversized_status = status
+        except FileNotFoundError:
+            return  # Another job may have moved it. Through a link, all tasks would write one file.
+        except OSError:
+            pass
         self._use_in_place(name, oversized_status)
 
 

@@ -34,11 +34,12 @@ def run_command(request, run_index):
 
 
 class LocalJob:
-    def __init__(self, root, setup_script="", *, name="source"):
+    def __init__(self, root, setup_script="", *, name="source", job_id=7):
         self.root = root
+        self.job_id = job_id
         self.source = root / name
         self.source.mkdir(exist_ok=True)
-        self.state_directory = self.source / ".costage-demo/7-1000"
+        self.state_directory = self.source / f".costage-demo/{job_id}-1000"
         self.notices = {}
         self.outputs = {}
         """By task index."""
@@ -54,7 +55,7 @@ class LocalJob:
 
     def create_runner(self, command, **fields):
         job = JobDescription(
-            job_id=7,
+            job_id=self.job_id,
             command=("sh", "-ec", command) if isinstance(command, str) else tuple(map(str, command)),
             submit_directory=str(self.source),
             state_directory=str(self.state_directory),
@@ -88,11 +89,14 @@ class LocalJob:
         except ShareError as error:
             raise ShareError(error.reason_code, str(error) + task.abort(error.reason_code)) from error
 
-    def run_tasks(self, command, indexes=(0, 1), run_count=1, **fields):
-        """Run the tasks in turn, as one supervisor does, and return the files of the submit directory."""
+    def run_supervisor(self, command, indexes, run_count=1, **fields):
         with contextlib.closing(self.create_runner(command, **fields)) as runner:
             for index in indexes:
                 self.commit_task(self.start_task(runner, index, run_count))
+
+    def run_tasks(self, command, indexes=(0, 1), run_count=1, **fields):
+        """Run the tasks in turn, and return the files of the submit directory, which no other process may change."""
+        self.run_supervisor(command, indexes, run_count, **fields)
         return read_tree(self.source)
 
     def run_scripts(self, scripts, **fields):

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from costage.client import snapshots
 from costage.worker.directory.ledger import Ledger
 from tests.unit.worker.local_job import LocalJob, read_tree
 
@@ -57,6 +58,23 @@ def keep_temporary_directories_of_killed_tasks(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("retry_id", ["", "retry"], ids=["requeue", "retry"])
+def test_linked_file_keeps_its_content_after_a_kill_at_any_step(tmp_path, monkeypatch, retry_id):
+    monkeypatch.setattr(snapshots, "MAX_ENTRY_COUNT", 0)
+    monkeypatch.setitem(globals(), "SCRIPT", "(cat rows; echo $RUN_ID) > new; mv new rows")
+    for step in itertools.count():
+        (root := tmp_path / str(step) / "a/b").mkdir(parents=True)
+        job = LocalJob(root, "echo old > rows")
+        run_tasks(job, [1], "first")
+        was_killed = run_until_killed(job, step, "killed", attempt=1, retry_id=retry_id)
+        files = run_tasks(job, [0, 1], "last", attempt=2, retry_id=retry_id)
+        expected_files = dict.fromkeys(["costage-7/0/rows", "costage-7/1/rows"], "old\nlast\n")
+        assert files == expected_files | {"costage-7.before/rows": "old\n"}, f"{step=}"
+        if not was_killed:
+            break
+    assert step > 40
+
+
+@pytest.mark.parametrize("retry_id", ["", "retry"], ids=["requeue", "retry"])
 @pytest.mark.parametrize("scenario", ["first return", "second return", "withdrawal"])
 def test_rerun_after_a_kill_at_any_step_gives_each_file_once(tmp_path, scenario, retry_id):
     for step in itertools.count():
@@ -89,7 +107,7 @@ def test_concurrent_supervisors_keep_every_version(tmp_path):
     for rank in range(8):
         if not (process_id := os.fork()):
             try:
-                job.run_tasks("echo {index} | tee h > own{index}", range(rank, 64, 8), task_count=64)
+                job.run_supervisor("echo {index} | tee h > own{index}", range(rank, 64, 8), task_count=64)
                 os._exit(0)
             finally:
                 os._exit(1)
@@ -98,6 +116,23 @@ def test_concurrent_supervisors_keep_every_version(tmp_path):
     names = "own{}", "costage-7/{}/h"
     assert read_tree(job.source) == {name.format(index): f"{index}\n" for index in range(64) for name in names}
     assert os.listdir(job.state_directory) == ["ledger"]
+
+
+def test_concurrent_jobs_keep_every_version(tmp_path):
+    jobs, process_ids = [LocalJob(tmp_path, job_id=job_id) for job_id in range(8)], []
+    for job in jobs:
+        if not (process_id := os.fork()):
+            try:
+                script = f"for name in $(seq 20); do echo {job.job_id} {{index}} > $name; done"
+                job.run_supervisor(script, range(3), task_count=3)
+                os._exit(0)
+            finally:
+                os._exit(1)
+        process_ids.append(process_id)
+    assert [os.waitpid(process_id, 0)[1] for process_id in process_ids] == [0] * 8
+    versions = itertools.product(range(8), range(3), range(1, 21))
+    expected_files = {f"costage-{job_id}/{index}/{name}": f"{job_id} {index}\n" for job_id, index, name in versions}
+    assert read_tree(jobs[0].source) == expected_files
 
 
 def test_data_and_intent_are_durable_before_a_rename_and_the_renames_before_the_commit(tmp_path, monkeypatch):

@@ -1,6 +1,7 @@
 """Without `--output`, each task runs in its own copy of the submit directory, and its changes return."""
 
 import contextlib
+import itertools
 import os
 import subprocess
 import sys
@@ -97,6 +98,21 @@ CASES = {
         "seq 99 > large",
         "test {index} = 0 || mv l* moved",
         {"moved": LARGE_TEXT, "costage-7.before/large": LARGE_TEXT},
+    ),
+    "large file that each task extends": (
+        "seq 99 > large",
+        "name=$(ls -d l*); (cat $name; echo {index}) > new; mv new $name",
+        list_versions("large", f"{LARGE_TEXT}0\n", f"{LARGE_TEXT}1\n") | {"costage-7.before/large": LARGE_TEXT},
+    ),
+    "large file that each task removes": (
+        "seq 99 > large",
+        "cat l* > {index}; rm l*",
+        dict.fromkeys(["0", "1", "costage-7.before/large"], LARGE_TEXT),
+    ),
+    "copied link to a large file": (
+        "seq 99 > large",
+        "cp -P l* {index}",
+        dict.fromkeys(["0", "1", "large"], LARGE_TEXT),
     ),
     "linked directory": ("mkdir .cache", "echo {index} >> .cache/rows", {".cache/rows": "0\n1\n"}),
     "results of another cluster's job": (
@@ -236,6 +252,65 @@ def test_returned_files_of_an_excluded_task_are_withdrawn(tmp_path):
     job, script = LocalJob(tmp_path, "echo old > 0"), "echo new > {index}"
     job.run_tasks(script, [0])
     assert job.run_tasks(script, [1], attempt=1, retry_id="retry", excluded_tasks=(0,)) == {"0": "old\n", "1": "new\n"}
+
+
+@pytest.mark.parametrize("order", sorted(set(itertools.permutations([7, 7, 8, 8, 9, 9])))[:30])
+def test_jobs_of_one_directory_keep_their_own_versions(tmp_path, monkeypatch, order):
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    jobs, tasks = {job_id: LocalJob(tmp_path, job_id=job_id) for job_id in set(order)}, []
+    for position, job_id in enumerate(order):
+        runner = jobs[job_id].create_runner(f"echo {job_id} {{index}} > h")
+        tasks.append(jobs[job_id].start_task(runner, order[:position].count(job_id)))
+    for job_id, task in zip(order, tasks, strict=True):
+        jobs[job_id].commit_task(task)
+    expected_files = {f"costage-{job_id}/{index}/h": f"{job_id} {index}\n" for job_id in jobs for index in (0, 1)}
+    assert read_tree(jobs[7].source) == expected_files
+
+
+def test_rerun_withdraws_no_file_of_another_job(tmp_path):
+    job = LocalJob(tmp_path)
+    job.run_tasks("echo withdrawn > h", [0])
+    LocalJob(tmp_path, job_id=8).run_tasks("echo other > h", [0], task_count=1)
+    assert job.run_tasks("true", [0], attempt=1) == {"h": "other\n"}
+
+
+@pytest.mark.parametrize("change", ["echo trial > h", "rm h; echo trial > h"])
+def test_file_that_replaces_a_returned_one_does_not_become_its_version(tmp_path, change):
+    job, script = LocalJob(tmp_path), "echo {index} > h; touch -d yesterday h"
+    job.run_tasks(script, [0])
+    subprocess.run(["sh", "-ec", change], cwd=job.source, check=True)
+    assert job.run_tasks(script, [1]) == {"costage-7.before/h": "trial\n", "costage-7/1/h": "1\n"}
+    assert "'h' changed while the job ran" in job.notices["files_replaced"]
+
+
+def test_running_task_reads_the_original_of_a_large_file_that_another_task_has_replaced(tmp_path):
+    def commit_other_task_first(request, run_index):
+        job.run_tasks("name=$(ls -d l*); rm $name; echo new > $name", [0])
+        return run_command(request, run_index)
+
+    job = LocalJob(tmp_path, "seq 99 > large")
+    job.commit_task(job.start_task(job.create_runner("cat l* > seen"), 1, run_command=commit_other_task_first))
+    assert read_tree(job.source) == {"large": "new\n", "seen": LARGE_TEXT, "costage-7.before/large": LARGE_TEXT}
+
+
+@pytest.mark.parametrize("setup_script", ["touch $(seq 8)", "mkdir logs; cd logs; touch $(seq 6)"])
+def test_small_directory_is_private_however_many_other_files_there_are(tmp_path, monkeypatch, setup_script):
+    monkeypatch.setattr(snapshots, "MAX_ENTRY_COUNT", 8)
+    job = LocalJob(tmp_path, f"mkdir results; touch results/old; {setup_script}")
+    files = job.run_tasks("cd r*; echo {index} > h")
+    assert {name: text for name, text in files.items() if text} == list_versions("results/h", "0\n", "1\n")
+
+
+@pytest.mark.parametrize(("name", "method_name"), [("out/h", "_add_file"), ("out", "_list_children")])
+def test_path_that_vanishes_during_the_copy_becomes_no_link(tmp_path, monkeypatch, name, method_name):
+    def remove_path_first(builder, path, *arguments):
+        if str(path) == name:
+            subprocess.run(["rm", "-r", job.source / name], check=True)
+        return method(builder, path, *arguments)
+
+    job, method = LocalJob(tmp_path, "mkdir out; touch out/h"), getattr(snapshots.SnapshotBuilder, method_name)
+    monkeypatch.setattr(snapshots.SnapshotBuilder, method_name, remove_path_first)
+    assert job.run_tasks("mkdir -p out; echo {index} > out/h") == list_versions("out/h", "0\n", "1\n")
 
 
 def test_edit_during_the_job_is_kept_with_a_notice(tmp_path):

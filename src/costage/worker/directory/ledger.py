@@ -18,6 +18,7 @@ from pathlib import Path
 import msgspec
 
 from costage.model.linux import call_libc
+from costage.worker.directory.file_links import FileLinks
 
 _HEADER = struct.Struct("<II")
 """The length and the CRC of the record that follows."""
@@ -35,6 +36,8 @@ class Move(msgspec.Struct, frozen=True, array_like=True):
     inode: int
     is_withdrawal: bool = False
     """The file ceases to be the job's concern: it goes aside, or is an original that returns to its name."""
+    modified_at: int = 0
+    """In nanoseconds. With `inode`, which file systems reuse, it identifies the file."""
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):
@@ -85,6 +88,8 @@ class LedgerState:
         """Empty until the first intent."""
         self.versions: dict[bytes, dict[bytes, int]] = defaultdict(dict)
         """By name and by present path, the index of each returned file's task."""
+        self.identities: dict[bytes, tuple[int, int]] = {}
+        """By name, the `inode` and `modified_at` of the latest move of a task's file to that name."""
         self.task_names: dict[int, set[bytes]] = defaultdict(set)
         self.originals: dict[bytes, bytes] = {}
         """By name, the present path of each file that the job has replaced or removed."""
@@ -126,6 +131,8 @@ class LedgerState:
         if not move.is_withdrawal:
             versions[move.target] = move.task_index
             self.task_names[move.task_index].add(move.name)
+            if move.target == move.name:
+                self.identities[move.name] = move.inode, move.modified_at
         if versions.keys() - {move.name}:
             self.contested_names.add(move.name)
         else:
@@ -153,6 +160,7 @@ class Ledger:
 
     def __init__(self, path: Path, submit_directory: str) -> None:
         self.state = LedgerState()
+        self.file_links = FileLinks(path.with_name("links"))
         self._path = path
         self._root = os.fsencode(submit_directory)
         self._descriptor = -1
@@ -176,6 +184,24 @@ class Ledger:
                     self._undo_moves()
             finally:
                 fcntl.flock(self._descriptor, fcntl.LOCK_UN)
+
+    @contextlib.contextmanager
+    def lock_names(self) -> Iterator[None]:
+        """Exclude the moves of the user's other jobs in the submit directory. It is not reentrant."""
+        path = self._path.parents[1] / "lock"
+        while True:
+            with open(path, "ab") as file:
+                fcntl.flock(file, fcntl.LOCK_EX)
+                try:
+                    if not os.path.samestat(os.fstat(file.fileno()), path.stat()):
+                        continue
+                except FileNotFoundError:
+                    continue  # The previous holder has removed it.
+                try:
+                    yield
+                    return
+                finally:
+                    path.unlink()
 
     def _lock_file(self) -> None:
         """The last supervisor of a job without changes removes the file and its directories."""
@@ -221,27 +247,40 @@ class Ledger:
         if not self.state.result_directory:
             sync_paths([bytes(directory) for directory in self._path.parents[:3]])
         self.append_record(intent)
-        self._rename_files((move.source, move.target) for move in intent.moves if move.inode)
+        self._rename_files(move for move in intent.moves if move.inode)
 
     def _undo_moves(self) -> None:
         if not self.state.pending_moves:
             return
         # The inode tells whether a move was made, even if its source directory has since been removed.
-        self._rename_files(
-            (move.target, move.source)
-            for move in reversed(self.state.pending_moves)
-            if move.inode and self.find_inode(move.target) == move.inode and not self.find_inode(move.source)
-        )
+        pending_moves = reversed(self.state.pending_moves)
+        moves = [msgspec.structs.replace(move, source=move.target, target=move.source) for move in pending_moves]
+        with self.lock_names():
+            self._rename_files(
+                move
+                for move in moves
+                if move.inode and self.find_inode(move.source) == move.inode and not self.find_inode(move.target)
+            )
+            # An earlier rollback may have been killed between a rename and its redirection.
+            for move in (move for move in moves if move.inode and self.find_inode(move.target) == move.inode):
+                self._redirect_link(move)
         self.append_record(Rollback())
 
-    def _rename_files(self, renames: Iterable[tuple[bytes, bytes]]) -> None:
+    def _redirect_link(self, move: Move) -> bool:
+        paths = self.get_path(move.source), self.get_path(move.target)
+        return move.task_index is None and self.file_links.redirect_link(move.name, *paths)
+
+    def _rename_files(self, moves: Iterable[Move]) -> None:
         directories: set[bytes] = set()
-        for source, target in renames:
+        for move in moves:
+            source, target = move.source, move.target
             try:
                 os.rename(self.get_path(source), self.get_path(target))
             except FileNotFoundError:
                 os.makedirs(os.path.dirname(self.get_path(target)), exist_ok=True)
                 os.rename(self.get_path(source), self.get_path(target))
+            if self._redirect_link(move):
+                directories.add(bytes(self.file_links.path))
             directories.add(os.path.dirname(source))
             while target and (target := os.path.dirname(target)) not in directories:
                 directories.add(target)
@@ -249,10 +288,15 @@ class Ledger:
 
     def find_inode(self, name: bytes) -> int:
         """Return 0 if `name` does not exist."""
+        return self.find_identity(name)[0]
+
+    def find_identity(self, name: bytes) -> tuple[int, int]:
+        """Return the inode and the modification time, or zeros if `name` does not exist."""
         try:
-            return os.lstat(self.get_path(name)).st_ino
+            status = os.lstat(self.get_path(name))
         except (FileNotFoundError, NotADirectoryError):
-            return 0
+            return 0, 0
+        return status.st_ino, status.st_mtime_ns
 
     def close(self) -> None:
         if self._descriptor >= 0:

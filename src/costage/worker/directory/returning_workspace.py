@@ -4,6 +4,7 @@ The copies are in the job's state directory, on the same file system, so a retur
 
 - `ledger`, which stays if the job has returned anything, because the broker may still run a task again;
 - `snapshot-*`, the submit directory at the launch of the first attempt or of a retry, until all tasks have ended;
+- `links`, through which the copies of that snapshot reach large files;
 - `INDEX.ATTEMPT`, a link to a running task's copy, or the files of a run that does not count.
 """
 
@@ -23,7 +24,7 @@ from costage.model.durable import write_file
 from costage.model.errors import UsageError
 from costage.model.jobs import STARVATION_CODE
 from costage.protocol.job_description import JobDescription
-from costage.worker.directory.ledger import End, Ledger, LedgerState, Start, sync_paths
+from costage.worker.directory.ledger import End, Ledger, LedgerState, Move, Start, sync_paths
 from costage.worker.directory.private_directory import Changes, PrivateDirectory, raise_if_changed
 from costage.worker.directory.returns import Returns, TaskChanges, Version, join_name
 from costage.worker.directory.run_versions import RunVersion, RunVersions
@@ -59,14 +60,7 @@ class ReturningWorkspace(PrivateWorkspace):
 
     def iterate_runs(self, run_count: int) -> Generator[int, None, None]:
         yield from self._iterate_versioned_runs(run_count) if run_count > 1 else range(run_count)
-        self._check_originals()
-
-    def _check_originals(self) -> None:
-        if names := self._directory.list_changed_originals():
-            with self._ledger.lock_state() as state:
-                # A task that replaces an earlier job's large result must not fail the other tasks.
-                names = [name for name in names if os.fsencode(name) not in state.originals]
-            raise_if_changed(names, "retry the job")
+        raise_if_changed(self._directory.list_changed_originals(), "retry the job")
 
     def _is_excluded(self, path: Path) -> bool:
         return path.is_symlink() or self._directory.is_unchanged(path)
@@ -104,7 +98,7 @@ class ReturningWorkspace(PrivateWorkspace):
             os.fsdecode(entries[name].data): name for name in changes.removed_names if stat.S_ISLNK(entries[name].mode)
         }
         for path in (self.path / name for name in changes.written_names if os.path.islink(f"{self.path}/{name}")):
-            target = os.readlink(path)
+            original = self._ledger.file_links.resolve_target(target := os.readlink(path))
             if root := next((root for root in roots if f"{target}/".startswith(f"{root}/")), None):
                 path.unlink()
                 path.symlink_to(self._job.submit_directory + target.removeprefix(root))
@@ -112,15 +106,18 @@ class ReturningWorkspace(PrivateWorkspace):
                 # The task has renamed the link to a large file, whose original will move away.
                 path.unlink()
                 try:
-                    os.link(target, path, follow_symlinks=False)
+                    os.link(original, path, follow_symlinks=False)
                 except OSError:
-                    shutil.copy2(target, path)
+                    shutil.copy2(original, path)
             elif os.path.isabs(target) and target in removed_links:
                 changes.removed_names.remove(removed_links.pop(target))
+            elif original != target:
+                path.unlink()
+                path.symlink_to(original)
 
-    def _differs_from_snapshot(self, name: bytes, path: bytes) -> bool:
-        entry, status = self._directory.entries.get(os.fsdecode(name)), os.lstat(self._ledger.get_path(path))
-        return not entry or (stat.S_ISREG(entry.mode) and entry.modified_at != status.st_mtime_ns)
+    def _differs_from_snapshot(self, move: Move) -> bool:
+        entry = self._directory.entries.get(os.fsdecode(move.name))
+        return not entry or (stat.S_ISREG(entry.mode) and entry.modified_at != move.modified_at)
 
     def commit(self, *, has_files: bool) -> dict[str, str]:
         try:
@@ -149,7 +146,7 @@ class ReturningWorkspace(PrivateWorkspace):
                     f"several tasks or runs wrote {format_names(list(first_names), has_more=True)}: "
                     f"every version is in {result_directory}/INDEX/"
                 )
-            foreign_names = [move.name for move in displacements if self._differs_from_snapshot(move.name, move.target)]
+            foreign_names = [move.name for move in displacements if self._differs_from_snapshot(move)]
         if foreign_names:
             notices["files_replaced"] = (
                 f"{format_names(list(map(os.fsdecode, foreign_names)))} changed while the job ran, and a task has "
@@ -198,7 +195,9 @@ class ReturningWorkspaces(Workspaces):
         try:
             with self._ledger.lock_state() as state:
                 start = self._start_run(state, task_index)
-                self._snapshot = self._snapshot or self._load_snapshot(state)
+                # Another supervisor may have removed the snapshot before the broker reopened a task.
+                if not (self._snapshot and self._ledger.file_links.path.exists()):
+                    self._snapshot = self._load_snapshot(state)
                 run_path = self._find_run_path(start)
             directory = self._pool.acquire_directory(self._path / f".copy-{start.run_id}", self._snapshot)
             return ReturningWorkspace(self._job, directory, self._pool, self._ledger, start, run_path)
@@ -236,12 +235,15 @@ class ReturningWorkspaces(Workspaces):
         snapshot = SnapshotBuilder(
             job.submit_directory, job.command, (), self._returns.list_overrides()
         ).build_snapshot()
+        snapshot = self._ledger.file_links.create_links(snapshot)
+        sync_paths([bytes(self._ledger.file_links.path)])
         write_file(self._snapshot_path, msgspec.msgpack.encode(snapshot))
         return snapshot
 
     def _remove_snapshots(self) -> None:
         for path in self._path.glob("snapshot-*"):
             path.unlink()
+        remove_tree(self._ledger.file_links.path)
 
     def close(self) -> None:
         if not self._snapshot:

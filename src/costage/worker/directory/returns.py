@@ -5,6 +5,7 @@ again nevertheless, they are withdrawn first. So the submit directory has the ch
 """
 
 import contextlib
+import glob
 import itertools
 import os
 import stat
@@ -82,7 +83,29 @@ class Returns:
         self, name: bytes, task_index: int | None, source: bytes, target: bytes, *, is_withdrawal: bool = False
     ) -> Move:
         """If the user has removed `source`, the move only updates the ledger."""
-        return Move(name, task_index, source, target, self._ledger.find_inode(source), is_withdrawal)
+        inode, modified_at = self._ledger.find_identity(source)
+        return Move(name, task_index, source, target, inode, is_withdrawal, modified_at)
+
+    def _find_plain_version(self, name: bytes) -> bytes | None:
+        """Return the present path of the file that the job has returned as `name`. Another job may have moved it."""
+        ledger, identity = self._ledger, self._ledger.state.identities[name]
+        if ledger.find_identity(name) == identity:
+            return name
+        for directory in glob.iglob(b"costage-*.before", root_dir=ledger.get_path(b"")):
+            for path in glob.iglob(glob.escape(join_name(directory, name)) + b"*", root_dir=ledger.get_path(b"")):
+                if ledger.find_identity(path) == identity:
+                    return path
+        return None
+
+    def _move_version(
+        self, name: bytes, task_index: int, path: bytes, target: bytes, *, is_withdrawal: bool = False
+    ) -> list[Move]:
+        """`path` is the ledger's record. A file that has since taken that path is not the task's, and stays."""
+        source = self._find_plain_version(name) if path == name else path
+        moves = [Move(name, task_index, path, target, inode=0, is_withdrawal=True)] * (source != path)
+        if source:
+            moves.append(self._build_move(name, task_index, source, target, is_withdrawal=is_withdrawal))
+        return moves
 
     def _displace_file(self, name: bytes, result_directory: bytes) -> Move:
         return self._build_move(name, None, name, self.find_unused_path(join_name(result_directory + b".before", name)))
@@ -90,18 +113,19 @@ class Returns:
     def withdraw_files(self, task_index: int, directory: bytes) -> None:
         """Move what the task has returned to `directory`, and restore the files that only it had replaced."""
         state = self._ledger.state
-        names = state.task_names[task_index] | state.removed_names.get(task_index, set())
-        if not names:
-            return
+        if names := state.task_names[task_index] | state.removed_names.get(task_index, set()):
+            with self._ledger.lock_names():
+                self._withdraw_names(task_index, names, directory)
+
+    def _withdraw_names(self, task_index: int, names: set[bytes], directory: bytes) -> None:
+        state = self._ledger.state
         other_removals = {name for index, each in state.removed_names.items() if index != task_index for name in each}
         moves, restorations = [], []
         for name in sorted(names):
             versions = state.versions[name]
             own_paths = [path for path, index in versions.items() if index == task_index]
-            moves += [
-                self._build_move(name, task_index, path, join_name(directory, path), is_withdrawal=True)
-                for path in own_paths
-            ]
+            for path in own_paths:
+                moves += self._move_version(name, task_index, path, join_name(directory, path), is_withdrawal=True)
             if len(own_paths) == len(versions) and name in state.originals and name not in other_removals:
                 restorations.append(name)
         self._ledger.move_files(Intent(state.result_directory, moves))
@@ -123,6 +147,10 @@ class Returns:
 
     def return_files(self, task_index: int, changes: TaskChanges) -> list[Move]:
         """Return the moves of the files that the task has replaced, other than those of the job's tasks."""
+        with self._ledger.lock_names():
+            return self._apply_changes(task_index, changes)
+
+    def _apply_changes(self, task_index: int, changes: TaskChanges) -> list[Move]:
         ledger, state, result_directory = self._ledger, self._ledger.state, self.get_result_directory()
         removed_names = [name for name in changes.removed_names if name not in state.versions[name]]
         removed_names = [name for name in removed_names if name not in state.originals and ledger.find_inode(name)]
@@ -155,10 +183,13 @@ class Returns:
             is_blocked = self._is_blocked(name)
             if other_versions or is_blocked:
                 contested_names.add(name)
+            version_moves = []
             if name in other_versions:
                 target = join_name(b"%s/%d" % (result_directory, other_versions[name]), name)
-                moves.append(self._build_move(name, other_versions[name], name, target))
-            elif not is_blocked and self._ledger.find_inode(name):
+                version_moves = self._move_version(name, other_versions[name], name, target)
+            moves += version_moves
+            is_vacated = any(move.inode and move.source == name for move in version_moves)
+            if not (is_vacated or is_blocked) and self._ledger.find_inode(name):
                 moves.append(self._displace_file(name, result_directory))
         for name, source, run_index in versions:
             label = b"%d" % task_index + (b"" if run_index is None else b".%d" % run_index)
