@@ -72,4 +72,4 @@ A content check for coarse timestamps at first also ran between `{file}` runs, w
 | Gone | local 1, local 3, local 4, local 5, R12-1, R12-3, R13-3 to R13-6, R17-3, R17-4, R17-6, R17-8; K9 inside the copy |
 | A stated error | local 2: `touch -m` on a copied match cannot be told from a write of equal bytes, so both fail the task |
 | Outside the contract | K9 through a link or a daemon; K10, a path that the program computes; R8-6, a copied file that the task renames to an output and changes |
-| Still open | R17-5 and R17-7, the sender of a signal; local 6 |
+| Still open | R17-5 and R17-7, the sender of a signal |

@@ -39,6 +39,8 @@ if "costage.worker" in sys.orig_argv:
         take_step()
         function(task)
         take_step()
+        if kill_step < 0:
+            os.kill(os.getpid(), signal.SIGKILL)
         kill_step = None
 
     task_runner.Task.commit = commit
@@ -118,3 +120,20 @@ def test_kill_at_any_step_of_a_commit_loses_doubles_and_mixes_no_file(testbed, t
                     return start
 
     assert testbed.start_function("east", count_steps).wait_for_result(280) >= min_step_count
+
+
+def test_exclusion_of_the_only_unfinished_task_withdraws_its_returned_files(testbed, tmp_path):
+    def exclude_killed_task():
+        command = ["sh", "-ec", SCRIPT.replace("rm removed", "")]
+        environment = {"PATH": "/usr/bin:/bin", "KILL_STEP": "-1"}
+        job = costage.Client().submit(
+            "/data", command, directory=tmp_path, environment=environment, workers=2, rate="1MB/s"
+        )
+        next(each for each in job.watch_status(TIMEOUT, 0.1) if each.completed_task_count or each.state.is_final)
+        (tmp_path / "proceed").touch()
+        assert job.wait(TIMEOUT).state == "failed" and (tmp_path / "out/1").exists()
+        job.retry(exclude=["/data/1"])
+        return job.wait(TIMEOUT).state
+
+    assert testbed.start_function("east", exclude_killed_task).wait_for_result(280) == "completed"
+    assert {text.split()[0] for text in read_tree(tmp_path).values() if text} == {"0"}

@@ -65,7 +65,8 @@ class JobReport(msgspec.Struct, frozen=True):
     retry_id: str | None = None
     """That of the attempt, whose number a later retry can get after a restore. None matches any."""
     has_seen_exit: bool = True
-    """False in a final report if the agent has lost its records, so that the workers may still run."""
+    """False in a final report if the agent has lost its records, so that the workers may still run, or if a task has
+    failed after the start of its commit. Either way, the submit directory may have files of an unfinished task."""
     task_notices: tuple[Notice, ...] = ()
 
 

@@ -63,6 +63,16 @@ def test_exclusion_of_a_task_that_may_still_run_reruns_all_tasks(create_model, h
     assert list_unfinished_tasks(model.state.jobs[job_id], model.state.job_statuses[job_id]) == expected_indexes
 
 
+def test_exclusion_repeats_no_finished_task_in_a_shared_directory(create_model):
+    model = create_model({"a": 3})
+    job_id = model.submit("/data/a", files_per_task=1, uses_shared_directory=True, is_resumable=True)
+    site = model.wait_for_state(job_id, "running").site
+    report = JobReport(job_id, 0, JobState.FAILED, finished_tasks=encode_task_set([0]), has_seen_exit=False)
+    model.call(AgentReport(site, 0, jobs=(report,)))
+    model.call(RetryJob(str(job_id), exclude=("/data/a/0001",)), Identity("demo"))
+    assert list_unfinished_tasks(model.state.jobs[job_id], model.state.job_statuses[job_id]) == [2]
+
+
 def test_retry_waits_while_the_workers_of_a_silent_site_may_write_local_files(create_model):
     model, user = create_model({"a": 2}), Identity("demo")
     job_id = model.submit("/data/a", runtime=3000, time_limit=3600, uses_shared_directory=True, is_resumable=True)

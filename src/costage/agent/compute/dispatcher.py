@@ -80,6 +80,8 @@ class Dispatcher:
         self.error = ""
         """Explains the tasks without a result."""
         self.is_sealed = False
+        self.committing_indexes: set[int] = set()
+        """The tasks that have begun their commit, and so may have returned files whatever their result is."""
         self.notices: list[Notice] = []
         """The shell takes them. A warning of the dispatcher's own has no rate yet."""
         self._pilots: dict[int, _Pilot] = {}
@@ -433,6 +435,8 @@ class Dispatcher:
                 self.tasks.record_return(index)
             case api.TaskExited(index):
                 self.tasks.record_exit(index)
+            case api.TaskSucceeded(index):
+                self.committing_indexes.add(index)
             case api.TaskEnded(result):
                 pilot.task_indexes.remove(result.index)
                 self.tasks.record_result(result)

@@ -301,7 +301,15 @@ class JobRunner:
         del self._active[job_id], self._stop_delays[job_id]
         self._runs.pop(job_id, None)
         self._scratch_interruptions.pop(job_id, None)
-        self.tracker.handle_exit(job_id, results, interruption, pilot_error, has_seen_exit=has_seen_exit)
+        committing_indexes = run.dispatcher.committing_indexes if run else set()
+        self.tracker.handle_exit(
+            job_id,
+            results,
+            interruption,
+            pilot_error,
+            has_seen_exit=has_seen_exit,
+            committing_indexes=committing_indexes,
+        )
         self.log_wakeups.notify_key(job_id)
         self.has_work.set()
 

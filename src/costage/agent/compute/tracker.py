@@ -1,6 +1,6 @@
 """The sans-I/O state machine of the jobs that this agent runs, or has heard a worker's notice about."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -329,10 +329,12 @@ class JobTracker:
         error: str = "",
         *,
         has_seen_exit: bool = True,
+        committing_indexes: Collection[int] = (),
     ) -> None:
         """No worker is left. `error` explains the shares without a result."""
         attempt = self._attempts[job_id]
         failures = _list_failures(attempt, results, error)
+        has_seen_exit &= not any(failure.index in committing_indexes for failure in failures)
         progress = self._progress.pop(job_id, JobProgress())
         self._unstarved_tasks.pop(job_id, None)
         self._starved_tasks.pop(job_id, None)

@@ -130,7 +130,7 @@ def exclude_files(
             )
     changed_tasks = {task_index for task_index, task in enumerate(tasks) if not indexes.isdisjoint(task)}
     skips_task = any(indexes.issuperset(tasks[task_index]) for task_index in changed_tasks)
-    if skips_task and status.unreported_attempts and not job.spec.all_output_globs:
+    if skips_task and status.unreported_attempts and not (job.spec.all_output_globs or job.spec.uses_shared_directory):
         # The excluded task may still run and change the submit directory. Only a later attempt's tasks fence it.
         finished_tasks, status = set(), replace(status, worker_indexes=None, failed_worker_indexes=())
         status = replace(status, unreported_attempts=())

@@ -150,7 +150,7 @@ class ReturningWorkspace(PrivateWorkspace):
         if foreign_names:
             notices["files_replaced"] = (
                 f"{format_names(list(map(os.fsdecode, foreign_names)))} changed while the job ran, and a task has "
-                f"replaced that version: it is in {result_directory}.before/"
+                f"replaced that version: it was moved to {result_directory}.before/"
             )
         for name, mode in changes.modes.items():
             with contextlib.suppress(OSError):
