@@ -283,6 +283,15 @@ def test_file_that_replaces_a_returned_one_does_not_become_its_version(tmp_path,
     assert "'h' changed while the job ran" in job.notices["files_replaced"]
 
 
+@pytest.mark.parametrize(("change", "is_missing"), [("rm h", True), ("echo trial > h", True), ("chmod 600 h", False)])
+def test_notice_names_a_version_that_the_user_has_removed(tmp_path, change, is_missing):
+    job, script = LocalJob(tmp_path), "echo {index} > h; touch -d yesterday h"
+    job.run_tasks(script, [0])
+    subprocess.run(["sh", "-ec", change], cwd=job.source, check=True)
+    job.run_tasks(script, [1], attempt=1, retry_id="retry")
+    assert ("'costage-7/0/h'" in job.notices.get("versions_missing", "")) == is_missing
+
+
 def test_running_task_reads_the_original_of_a_large_file_that_another_task_has_replaced(tmp_path):
     def commit_other_task_first(request, run_index):
         job.run_tasks("name=$(ls -d l*); rm $name; echo new > $name", [0])

@@ -152,6 +152,11 @@ class ReturningWorkspace(PrivateWorkspace):
                 f"{format_names(list(map(os.fsdecode, foreign_names)))} changed while the job ran, and a task has "
                 f"replaced that version: it was moved to {result_directory}.before/"
             )
+        if returns.missing_paths:
+            notices["versions_missing"] = (
+                f"the result lacks {format_names(list(map(os.fsdecode, returns.missing_paths)))}: "
+                "the file was removed or changed after its task had returned it"
+            )
         for name, mode in changes.modes.items():
             with contextlib.suppress(OSError):
                 os.chmod(os.path.join(self._job.submit_directory, name), mode)

@@ -41,6 +41,8 @@ class Returns:
     """Call each method with the ledger locked."""
 
     def __init__(self, job: JobDescription, ledger: Ledger) -> None:
+        self.missing_paths: list[bytes] = []
+        """The targets of the other tasks' versions that `return_files` could not find."""
         self._job = job
         self._ledger = ledger
 
@@ -187,6 +189,7 @@ class Returns:
             if name in other_versions:
                 target = join_name(b"%s/%d" % (result_directory, other_versions[name]), name)
                 version_moves = self._move_version(name, other_versions[name], name, target)
+                self.missing_paths += [target] * (not any(move.inode for move in version_moves))
             moves += version_moves
             is_vacated = any(move.inode and move.source == name for move in version_moves)
             if not (is_vacated or is_blocked) and self._ledger.find_inode(name):
