@@ -38,6 +38,8 @@ class JobResult(msgspec.Struct):
     """A worker's first file is remote. Only the cluster model records this."""
     statuses: list[StatusChange] = []
     """What the job waited for, as the broker reports it."""
+    has_starved_task: bool = False
+    """The logs of a completed job lack the waits of a run that was stopped and repeated."""
 
     def record_status(self, time: float, reason_code: str, recall_size: int) -> None:
         change = StatusChange(time, reason_code, recall_size > 0)

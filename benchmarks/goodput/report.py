@@ -91,7 +91,7 @@ def get_wait_fraction(job: Job, result: JobResult) -> float:
 
 def is_on_rate(job: Job, result: JobResult) -> bool:
     is_complete = result.state == "completed" and result.are_outputs_saved
-    return is_complete and get_wait_fraction(job, result) <= MAX_WAIT_FRACTION
+    return is_complete and not result.has_starved_task and get_wait_fraction(job, result) <= MAX_WAIT_FRACTION
 
 
 def _list_violations(record: RunRecord, tape: TapeSummary) -> list[str]:

@@ -104,6 +104,7 @@ def _watch_job(run: Run, job: Job, handle: JobHandle, result: JobResult) -> None
                 if size := sum(status.source_sizes.values()):  # For a task job, that of its window.
                     fraction = 1 - status.source_sizes.get(job.site, 0) / size
                     result.remote_fraction = max(result.remote_fraction, fraction)
+            result.has_starved_task |= any(notice.kind == "task_revoked" for notice in status.notices)
             result.state, result.reason = status.state.value, status.reason
     result.end_time = time.time()
 

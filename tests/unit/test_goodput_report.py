@@ -58,6 +58,7 @@ def test_report_of_saved_events(record, tmp_path):
     [
         ({}, {"wait_time": 1.01}, 1, 0),
         ({"state": "revoked"}, {}, 1, 0),
+        ({"has_starved_task": True}, {}, 1, 0),
         ({"state": "failed"}, {}, 1, 1),
         ({"are_outputs_saved": False}, {}, 1, 1),
         ({}, {"wrong_range_count": 1}, 2, 1),
