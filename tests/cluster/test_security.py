@@ -106,7 +106,7 @@ def test_control_ports_refuse_every_request_without_a_token(testbed):
         names = [request_type.__name__ for request_type in list_all_request_types()]
         assert "SubmitJob" in names
         return {
-            send_http_request(address, "POST", f"/v2/{name}", b"\x80")[0] for address in addresses for name in names
+            send_http_request(address, "POST", f"/v3/{name}", b"\x80")[0] for address in addresses for name in names
         }
 
     addresses = list_listening_addresses(testbed, "broker", "agent", "mover")
@@ -255,10 +255,10 @@ def test_malformed_messages_are_refused_and_harm_no_other_connection(testbed):
             assert file.read_ranges([(0, 10)]) == [CONTENT[:10]]
             for address in control_addresses:
                 for body in (b"", b"\x81\xa1x" + b"\x91" * 10**6, b"\xdf\xff\xff\xff\xff", generator.randbytes(100)):
-                    assert send_http_request(address, "POST", "/v2/GetJob", body, headers)[0] == 400
-                _, reply = send_http_request(address, "POST", "/v2/GetJob", b"", headers | {"Content-Length": 2**40})
+                    assert send_http_request(address, "POST", "/v3/GetJob", body, headers)[0] == 400
+                _, reply = send_http_request(address, "POST", "/v3/GetJob", b"", headers | {"Content-Length": 2**40})
                 assert b"exceeds the limit" in reply
-                assert b"speaks version v2" in send_http_request(address, "POST", "/v1/GetJob", b"", headers)[1]
+                assert b"speaks version v3" in send_http_request(address, "POST", "/v1/GetJob", b"", headers)[1]
             for address in control_addresses + block_addresses:
                 for data in (
                     generator.randbytes(1000),
@@ -357,7 +357,7 @@ def test_fuzzed_requests_cause_no_internal_error_and_reach_no_privileged_handler
             if isinstance(request, rpc_base.ConditionalRequest):
                 request = msgspec.structs.replace(request, condition=Condition())
                 request.condition.renew(costage.Client().session.call(rpc_base.GetRevision()))
-            status, _ = send_http_request(address, "POST", f"/v2/{name}", msgspec.msgpack.encode(request), headers)
+            status, _ = send_http_request(address, "POST", f"/v3/{name}", msgspec.msgpack.encode(request), headers)
             if status in (500, 503) or (status == 200 and type(request) not in user_types):
                 defects[name, status] = repr(request)[:600]
         return defects

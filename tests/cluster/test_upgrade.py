@@ -104,8 +104,8 @@ def test_data_of_the_first_release_moves_to_layouts_that_survive_a_host(upgraded
     assert testbed.read_tape_log() == tape_log
 
 
-@pytest.mark.parametrize("release_commit", ["ed2c651"])
-def test_data_of_the_second_release_opens_whole(upgraded_testbed):
+@pytest.mark.parametrize("release_commit", ["ed2c651", "0f0e256"])
+def test_data_of_a_later_release_opens_whole(upgraded_testbed):
     tape_log = upgraded_testbed.read_tape_log()
     upgraded_testbed.run_function("east", check_files, FILES)
     assert upgraded_testbed.read_tape_log() == tape_log
@@ -116,7 +116,7 @@ def test_broker_does_not_lead_agents_of_another_release(start_testbed, release_e
     testbed = start_testbed(write_release_data.build_topology(disks_per_host=4))
     agents, brokers = ([each.name for each in testbed.list_processes(role)] for role in ("agent", "broker"))
     command = [sys.executable, "-m", "costage"]
-    assert "speaks version v2" in testbed.run_command("east", [*command, "queue"], env=release_environment).stderr
+    assert "speaks version v3" in testbed.run_command("east", [*command, "queue"], env=release_environment).stderr
     for name in (*brokers, *agents):
         testbed.faults.kill_process(name)
     for name in agents:

@@ -1,4 +1,4 @@
-"""The control API's encoding: `POST /v2/<request class name>` with msgpack bodies.
+"""The control API's encoding: `POST /v3/<request class name>` with msgpack bodies.
 
 Services send the same requests over one WebSocket instead, so that concurrent requests need no further connections.
 Any request may arrive late or twice, so only a `ChangeRequest` may change the control state.
@@ -19,7 +19,7 @@ from costage.model.errors import CostageError, ProtocolError
 from costage.model.identity import Identity
 from costage.protocol.conditions import Condition, Revision
 
-PATH_PREFIX = "/v2/"
+PATH_PREFIX = "/v3/"
 CHANNEL_PATH = "/v1/channel"
 """The same in every release, so that a server can refuse each request of another version with a message."""
 CONNECT_TIMEOUT = 3.0
