@@ -43,6 +43,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [full-rate-xcache](full-rate-xcache.md) | XCache at full rate |
 | [gateway](gateway.md) | The gateway |
 | [gateway-failures](gateway-failures.md) | A dead gateway cannot report its failed reads |
+| [goodput-after-the-redesign](goodput-after-the-redesign.md) | Real runs of the main benchmark, change by change |
 | [hard-disks](hard-disks.md) | Hosts and modelled hard disks in the testbed |
 | [histories-after-the-rewrites](histories-after-the-rewrites.md) | Histories after the rewrites |
 | [history-checker](history-checker.md) | The history checker |
@@ -64,6 +65,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [mounted-scans](mounted-scans.md) | Mounted scans within 5% |
 | [mover-stages](mover-stages.md) | The stages of a tape read |
 | [one-read-ahead](one-read-ahead.md) | One read-ahead for every scan |
+| [output-contract](output-contract.md) | Unfinished outputs, reruns and closing |
 | [page-cache-fills](page-cache-fills.md) | How the mount fills the page cache |
 | [open-faults](open-faults.md) | Open faults, their tests, and missed speed targets |
 | [parity-or-copies](parity-or-copies.md) | Parity or copies, and the block size |
@@ -105,6 +107,9 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [tape-faults](tape-faults.md) | Telling a fault of the tape service from a fault of a file |
 | [tape-libraries](tape-libraries.md) | Feeding a tape library that orders its own reads |
 | [tape-limits](tape-limits.md) | What no mover can decide, the remaining second reads, and the mocks' sources |
+| [task-contract](task-contract.md) | Private task directories, and the return of their files |
+| [timeouts-across-failovers](timeouts-across-failovers.md) | Timeouts across failovers |
+| [test-scheduling](test-scheduling.md) | Running the tests without false failures |
 | [tape-plan](tape-plan.md) | Planning tape reads by cartridge |
 | [task-dispatch](task-dispatch.md) | Handing out tasks |
 | [pilots](pilots.md) | One connection in place of the job directory; Slurm arrays |
