@@ -111,6 +111,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [timeouts-across-failovers](timeouts-across-failovers.md) | Timeouts across failovers |
 | [test-scheduling](test-scheduling.md) | Running the tests without false failures |
 | [tape-plan](tape-plan.md) | Planning tape reads by cartridge |
+| [task-contract-trial](task-contract-trial.md) | An independent trial of the task contract |
 | [task-dispatch](task-dispatch.md) | Handing out tasks |
 | [pilots](pilots.md) | One connection in place of the job directory; Slurm arrays |
 | [whole-results-review](whole-results-review.md) | A second reading of the correctness fixes |

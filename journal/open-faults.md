@@ -19,6 +19,12 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
 | R17-7 | SIGTERM, SIGINT or SIGHUP kills a background writer within 1 s of its command's exit. The task completes with a partial result, since [`kill $!` looks the same](bug-r17-7-terminated-background-writer.md). | `test_writer_that_is_terminated_right_after_its_command_fails_it` |
+| trial 1 | A file that is too large to copy changes during a job, and a task reads it only through a read-only bind mount of its directory. The task completes, since [that sets no access time](task-contract-trial.md#the-remaining-heuristics). Reproduced. | |
+| trial 2 | The user removes or overwrites a returned file before another task writes its path, as between a failure and its `retry`. The job completes without that version, with a notice, and its task does not run again. Reproduced. | |
+| trial 3 | A run of a `{file}` command rewrites a file with bytes that begin with all of its old ones, and that file exceeds 4 KiB or is not among the last 64. It counts as an append, so the earlier version is not kept. Reproduced. | |
+| trial 4 | Tasks write one path through a link: in a hidden directory, one of over 1,000 entries, or an existing `../NAME`. The last write wins, without a notice. The contract leaves that to the program, but the path looks private. Reproduced. | |
+| trial 5 | A task's copy is on tmpfs, and it updates a copied file only through a mapping that it has first read. No time changes, so the update is dropped, unless a required `--output` then has no match. Seen in a unit test. | |
+| trial 6 | Jobs of two users, or with different submit directories, return one path at the same instant. They share no lock, so one version can be lost. | |
 
 ## Failures and hangs
 
@@ -40,6 +46,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. | `test_job_on_outputs_after_the_backup_can_be_repeated_under_its_name` |
 | T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](bug-t12-6-saves-take-reserved-space.md), and it fails. | `test_other_users_take_no_reserved_output_space` |
 | late start | A job is cancelled, also by a ban, while its site's agent is down. Its workers hear only from that agent, so their commands go on, and assigned tasks and `{file}` runs start. They can write local files, but no output. | `test_no_command_starts_after_a_cancellation_while_the_agent_is_down` |
+| trial 7 | A job without `--output` is cancelled, or loses a supervisor. Its snapshot of up to 50 MB, or that supervisor's copies, stay in `.costage-USER/` until the user removes them. | |
 
 ## Other promises
 
