@@ -48,7 +48,7 @@ supervisor, restarted the agent or all brokers, or cut the site off for up to 45
 
 | Run | Faults drawn | Jobs | With a second attempt | Wrong |
 | --- | --- | --- | --- | --- |
-| After the first four fixes, 12 minutes | 73 | 312 | 44 | 0 |
+| After the first four fixes, 12 minutes | 73 | 313 | 44 | 0 |
 | After all fixes, 7 minutes, also with `--resumable` | 56 | 260 | 31 | 0 |
 
 In the second run, 4 jobs that had appended to a shared output were refused a rerun, as rule 12 requires, and had no doubled row.
