@@ -126,6 +126,35 @@ def test_tasks_continue_while_their_outputs_wait_to_be_saved(testbed, tmp_path):
     assert list_repeated_tasks(tmp_path) == []
 
 
+def test_worker_that_waits_for_its_saves_leaves_its_next_task_to_a_free_worker(testbed, tmp_path):
+    def wait_for_runs(count):
+        wait_until(lambda: len((tmp_path / "runs").read_text().split()) == count, TIMEOUT)
+
+    def submit_job():
+        script = "cd $COSTAGE_SUBMIT_DIRECTORY; echo {index} >> runs; "
+        script += "until [ -e worker-$COSTAGE_WORKER_INDEX ]; do sleep 0.05; done; cd -; echo {index} > sum"
+        options = {"files_per_task": 1, "workers": 2, "rate": "1MB/s", "output": "sum", "directory": tmp_path}
+        return costage.Client().submit(PATHS[:8], ["sh", "-ec", script], site="east", **options).id
+
+    (tmp_path / "runs").touch()
+    job_id = testbed.run_function("east", submit_job)
+    wait_for_runs(2)
+    names = [process.name for process in testbed.list_processes("blockserver", "archive")]
+    for name in names:
+        testbed.faults.pause_process(name)
+    try:
+        # A worker stops after five tasks whose outputs are unsaved.
+        (tmp_path / "worker-0").touch()
+        wait_for_runs(6)
+        (tmp_path / "worker-1").touch()
+        wait_for_runs(8)
+    finally:
+        for name in names:
+            testbed.faults.resume_process(name)
+    assert testbed.run_function("east", lambda: costage.Client().get_job(job_id).wait(TIMEOUT).state) == "completed"
+    assert list_repeated_tasks(tmp_path) == []
+
+
 def test_failure_and_refused_read_cost_only_their_own_tasks(testbed, tmp_path):
     script = f"""
         {SUM_SCRIPT}

@@ -219,9 +219,14 @@ class WorkerSupervisor:
             self._tasks[worker_index] = next_task
             if task := self._link.start_task(worker_index):
                 local_task, failure = self._run_task(worker_index, task, is_announced=task is first_task)
+                saves = deque(filter(threading.Thread.is_alive, saves))
+                # Until the exit is reported, the agent can give this worker's next task to a free one.
+                while len(saves) >= _MAX_PENDING_SAVE_COUNT:
+                    saves.popleft().join()
+                self._link.send_event(api.TaskExited(task.index))
                 saves.append(threading.Thread(target=self._finish_task, args=(task, local_task, failure), daemon=True))
                 saves[-1].start()
-                while len(saves) > (0 if local_task.must_commit_first else _MAX_PENDING_SAVE_COUNT):
+                while saves and local_task.must_commit_first:
                     saves.popleft().join()
         for thread in saves:
             thread.join()
@@ -237,7 +242,6 @@ class WorkerSupervisor:
         except Exception as error:
             failure = self._abort_task(task, local_task, error)
         self._meter.finish_share(worker_index, self._workers[worker_index].peak_memory_size)
-        self._link.send_event(api.TaskExited(task.index))
         return local_task, failure
 
     def _check_gateways(self, worker_index: int, task_index: int) -> contextlib.AbstractContextManager[None]:
