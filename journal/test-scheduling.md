@@ -23,9 +23,11 @@ revoked on the loaded machine; that was not reproduced. It is among the thirteen
 Most of the 88 sleeps pace a reader, set the length of a fault, or wait to show that something does not happen. I replaced none.
 About eight stand for a condition, in `test_attempts`, `test_compute_backends`, `test_old_disks`, `test_restore`, `test_read_availability` and `test_late_requests`.
 
-## The first intermittent failure afterwards was the product's
+## Two intermittent failures afterwards were the product's
 
 `test_tasks_continue_while_their_outputs_wait_to_be_saved` timed out once in two runs. A worker reported its task's exit, and then waited
 because five of its saves were pending. The agent took it for free and gave it the last task, which no withdrawal could reach while the other worker
 was idle. A worker now waits before it reports the exit. A new test forces that state, and failed before. That one of the five saves was
 an earlier task's, whose reply waited for the paused servers, is inferred.
+
+The second was in `test_slurm_events`. `Popen.kill` can set `returncode`, which ended the Slurm backend's loop before `communicate` had returned the command's output.

@@ -8,6 +8,7 @@ import os
 import re
 import shlex
 import subprocess
+import tempfile
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
@@ -149,18 +150,22 @@ class SlurmBackend:
         return output
 
     def _run_process(self, arguments: tuple[str, ...], script: str, spawn_options: dict[str, Any]) -> str:
-        pipes: dict[str, Any] = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-        deadline, script_input = time.monotonic() + COMMAND_TIMEOUT, script.encode()
+        deadline = time.monotonic() + COMMAND_TIMEOUT
         try:
-            process = subprocess.Popen(arguments, cwd="/", env=self._environment, **pipes, **spawn_options)
+            # After a timeout, `communicate` would not write the rest of its input to a pipe.
+            with tempfile.TemporaryFile() as script_file:
+                script_file.write(script.encode())
+                script_file.seek(0)
+                streams: dict[str, Any] = {"stdin": script_file, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+                process = subprocess.Popen(arguments, cwd="/", env=self._environment, **streams, **spawn_options)
         except OSError as error:
             raise UnavailableError(f"{arguments[0]} failed: {error}") from None
         with process:
-            while process.returncode is None:
+            while True:
                 try:
-                    output, errors = process.communicate(script_input, timeout=MIN_POLL_INTERVAL)
+                    output, errors = process.communicate(timeout=MIN_POLL_INTERVAL)
+                    break
                 except subprocess.TimeoutExpired as timeout:
-                    script_input = b""
                     # With a full job table, sbatch would retry by itself for minutes.
                     if b"retrying" in (timeout.stderr or b"") or time.monotonic() > deadline:
                         process.kill()
