@@ -80,13 +80,20 @@ def _merge_tasks(tasks: list[WorkerResult]) -> list[WorkerResult]:
         pairs = [(first, second) for first, second in itertools.pairwise(sequence) if "" != first.slot == second.slot]
         held_time = sum(second.start_time - first.end_time for first, second in pairs)
         duration, wait_time = sum(task.duration for task in sequence), sum(task.wait_time for task in sequence)
-        workers.append(WorkerResult(sequence[0].start_time, duration + held_time, wait_time + held_time))
+        first_wait_time = sum(task.first_wait_time for task in sequence)
+        workers.append(
+            WorkerResult(sequence[0].start_time, duration + held_time, wait_time + held_time, first_wait_time)
+        )
     return workers
 
 
-def get_wait_fraction(job: Job, result: JobResult) -> float:
+def _find_slowest_worker(job: Job, result: JobResult) -> WorkerResult | None:
     workers = _merge_tasks(result.workers) if job.files_per_task else result.workers
-    return max((worker.wait_fraction for worker in workers), default=math.inf)
+    return max(workers, key=lambda worker: worker.wait_fraction, default=None)
+
+
+def get_wait_fraction(job: Job, result: JobResult) -> float:
+    return worker.wait_fraction if (worker := _find_slowest_worker(job, result)) else math.inf
 
 
 def is_on_rate(job: Job, result: JobResult) -> bool:
@@ -130,8 +137,8 @@ def build_report(record: RunRecord) -> Report:
     total_times["after the last read"] = topology.tape.drives * makespan - drive_time
     starts = [(job, min(worker.start_time for worker in job.workers)) for job in record.jobs if job.workers]
     bound = compute_bound(workload)
-    missed_waits = {
-        index: get_wait_fraction(job, result)
+    slowest_workers = {
+        index: _find_slowest_worker(job, result)
         for index, (job, result) in enumerate(zip(workload.jobs, record.jobs, strict=True))
         if not is_on_rate(job, result)
     }
@@ -168,7 +175,7 @@ def build_report(record: RunRecord) -> Report:
         usage_rows=usage.describe_hardware(record, makespan)
         | usage.describe_slots(record, makespan)
         | usage.describe_jobs(record),
-        summary=build_summary(record, makespan, bound.makespan, tape, missed_waits),
+        summary=build_summary(record, makespan, bound.makespan, tape, slowest_workers),
         figure=workload.parameters.figure,
     )
 

@@ -1,17 +1,15 @@
 """The end of a report: where the time went and which jobs missed their rate, short enough for a log's tail."""
 
-import textwrap
-from collections import defaultdict
-
 import numpy as np
 
 from benchmarks.goodput import attribution, usage
+from benchmarks.goodput.missed_jobs import describe_missed_jobs
 from benchmarks.goodput.record import RunRecord
+from benchmarks.goodput.worker import WorkerResult
 from costage.testbed.tape_log import TapeSummary
 
 MAX_SUMMARY_LENGTH = 1700
 _STALL_COUNT = 6
-_MAX_REASON_LENGTH = 110
 
 
 def _format_times(times: dict[str, float]) -> str:
@@ -57,26 +55,15 @@ def _describe_traffic(record: RunRecord, makespan: float, tape: TapeSummary) -> 
     return f"{text}; CPU {usage.describe_cpu_cost(record, samples)}"
 
 
-def _describe_missed_jobs(record: RunRecord, missed_waits: dict[int, float]) -> list[str]:
-    lines, kinds = [], defaultdict(list)
-    for index, (job, result) in enumerate(zip(record.workload.jobs, record.jobs, strict=True)):
-        name = f"{index}{'T' * bool(job.files_per_task)}{'R' * bool(result.remote_fraction)}"
-        if result.state != "completed":
-            reason = textwrap.shorten(result.reason, _MAX_REASON_LENGTH, placeholder="...")
-            time = result.end_time - record.start_time
-            lines.append(f"{name} {usage.describe_job_kind(job)} {result.state}@{time:.0f}: {reason}")
-        elif index in missed_waits and result.workers:
-            start_time = max(result.workers, key=lambda worker: worker.wait_time).start_time - record.start_time
-            kinds[usage.describe_job_kind(job)].append(f"{name} {missed_waits[index]:.0%}@{start_time:.0f}")
-    missed = "; ".join(f"{kind} {', '.join(texts)}" for kind, texts in sorted(kinds.items()))
-    return [f"off rate (T tasks, R remote, wait@start): {missed or 'none'}", *lines]
-
-
 def build_summary(
-    record: RunRecord, makespan: float, least_makespan: float, tape: TapeSummary, missed_waits: dict[int, float]
+    record: RunRecord,
+    makespan: float,
+    least_makespan: float,
+    tape: TapeSummary,
+    slowest_workers: dict[int, WorkerResult | None],
 ) -> str:
-    """`missed_waits` has the slowest worker's wait fraction by the index of each job that is not on rate."""
-    on_rate_count = len(record.jobs) - len(missed_waits)
+    """`slowest_workers` has an entry for the index of each job that is not on rate."""
+    on_rate_count = len(record.jobs) - len(slowest_workers)
     completed_count = sum(job.state == "completed" for job in record.jobs)
     lines = [
         f"seed {record.workload.parameters.seed}: makespan {makespan:.0f} s, least {least_makespan:.0f} s; "
@@ -85,6 +72,6 @@ def build_summary(
         _describe_phases(record),
         *_describe_waits(record, makespan),
         _describe_traffic(record, makespan, tape),
-        *_describe_missed_jobs(record, missed_waits),
+        *describe_missed_jobs(record, slowest_workers),
     ]
     return "\n".join(lines)[:MAX_SUMMARY_LENGTH]

@@ -156,7 +156,7 @@ def test_summary_names_each_job_that_missed_its_rate_and_stays_short(record):
     record.jobs[0].workers[0].wait_time = 4
     record.jobs[1].state, record.jobs[1].reason = "revoked", "a worker starved " * 100
     summary = build_report(record).summary
-    assert "sequential API 0 20%@20" in summary
+    assert "sequential API 0 e 20%(0) 4.0s@20" in summary
     assert "1 sequential API revoked@50: a worker starved" in summary
     record.jobs.extend(record.jobs * 50)
     record.workload.jobs.extend(record.workload.jobs * 50)
