@@ -103,6 +103,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [steering-and-hedging](steering-and-hedging.md) | Steering and hedging |
 | [submit-directory-copy](submit-directory-copy.md) | The copy of the submit directory |
 | [substitutes](substitutes.md) | Copies of a slow server's blocks |
+| [steady-workload](steady-workload.md) | A workload that is bound by disk time at a small site |
 | [tape-backends](tape-backends.md) | Tape systems that schedule their own drives |
 | [tape-faults](tape-faults.md) | Telling a fault of the tape service from a fault of a file |
 | [tape-libraries](tape-libraries.md) | Feeding a tape library that orders its own reads |

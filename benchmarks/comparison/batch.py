@@ -4,9 +4,9 @@ import itertools
 import subprocess
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -18,9 +18,9 @@ from benchmarks.comparison.storage import SiteCache
 from benchmarks.goodput import worker
 from benchmarks.goodput.faults import run_faults
 from benchmarks.goodput.record import JobResult
-from benchmarks.goodput.spools import SPOOL_TIME
+from benchmarks.goodput.spools import limit_spools
 from benchmarks.goodput.submitter import SOURCE_DIRECTORY, Run, build_worker_environment, submit_jobs
-from benchmarks.goodput.workload import ARCHIVE_SITE, Fault, File, Job
+from benchmarks.goodput.workload import ARCHIVE_SITE, Fault, File, Job, Workload
 from benchmarks.xrootd import get_executable
 from costage.model.config import ClusterConfig
 
@@ -141,23 +141,37 @@ class _BatchSystem:
         return result
 
 
-def run_jobs(
-    variant: str, config: ClusterConfig, drives: dict[str, BufferedDrive], launch: Launcher, run: Run
-) -> list[JobResult]:
+@contextmanager
+def open_caches(
+    config: ClusterConfig, drives: dict[str, BufferedDrive], launch: Launcher, workload: Workload
+) -> Iterator[dict[str, SiteCache]]:
     """An XCache runs at the address of each block server of a compute site in `config`."""
     capacities = {
         site.name: [entry.capacity for entry in site.servers for _ in range(entry.count)]
-        for site in run.workload.topology.sites
+        for site in workload.topology.sites
     }
-    buffer_size = max(sum(capacities.pop(ARCHIVE_SITE)) / len(drives), SPOOL_TIME * config.tape.drive_rate)
+    buffer_size = max(sum(capacities.pop(ARCHIVE_SITE)) / len(drives), limit_spools(workload).tape.spool_capacity)
     with ExitStack() as stack:
-        tape, operator, finished = TapeSystem(drives, buffer_size), _CacheOperator(launch), threading.Event()
-        for stop in (tape.stop_drives, operator.process.kill, finished.set):
+        tape, operator = TapeSystem(drives, buffer_size), _CacheOperator(launch)
+        for stop in (tape.stop_drives, operator.process.kill):
             stack.callback(stop)
         caches = {}
         for site, sizes in capacities.items():
             addresses = [server.address for server in config.servers if server.site == site]
             caches[site] = SiteCache(dict(zip(addresses, sizes, strict=True)), tape, operator.run_operation)
-        batch_system = _BatchSystem(variant, config, launch, caches, run)
-        start_thread(run_faults, batch_system.handle_fault, run, finished)
+        with ExitStack() as pins:
+            pinned = [pins.enter_context(caches[site].pin_files(files)) for site, files in workload.list_cached_files()]
+            for entry in itertools.chain(*map(dict.values, pinned)):
+                entry.is_complete.wait()
+        yield caches
+
+
+def run_jobs(
+    variant: str, config: ClusterConfig, caches: dict[str, SiteCache], launch: Launcher, run: Run
+) -> list[JobResult]:
+    batch_system, finished = _BatchSystem(variant, config, launch, caches, run), threading.Event()
+    start_thread(run_faults, batch_system.handle_fault, run, finished)
+    try:
         return submit_jobs(run, batch_system.run_job)
+    finally:
+        finished.set()

@@ -1,5 +1,6 @@
 """XRootD in place of costage: an XCache for each block server of a compute site, and an origin for each mover."""
 
+import itertools
 import signal
 import sys
 import tempfile
@@ -9,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from benchmarks.comparison.batch import run_jobs
+from benchmarks.comparison.batch import open_caches, run_jobs
 from benchmarks.comparison.origin import BufferedDrive
 from benchmarks.comparison.queues import start_thread
 from benchmarks.goodput.record import RunRecord
@@ -84,10 +85,13 @@ def run_on_xcache(variant: str, workload: Workload, directory: Path, timeout: fl
             processes.replace_process(process, partial(testbed.start_command, process.name))
         for disk in testbed.get_hard_disks().values():
             disk.set_read_ahead(DISK_READ_AHEAD_SIZE)
+        # A client follows only one redirect for a missing file, so further drives share the first two origins.
         drives = {
-            each.drive: BufferedDrive(config.tape, each.drive, Path(each.data_directory)) for each in config.movers
+            mover.drive: BufferedDrive(config.tape, mover.drive, Path(origin.data_directory))
+            for mover, origin in zip(config.movers, itertools.cycle(config.movers[:2]))
         }
         launch = partial(testbed.start_command, start_new_session=True)
+        caches = stack.enter_context(open_caches(config, drives, launch, workload))
         return measure_run(
-            testbed, workload, timeout, variant, processes, partial(run_jobs, variant, config, drives, launch)
+            testbed, workload, timeout, variant, processes, partial(run_jobs, variant, config, caches, launch)
         )

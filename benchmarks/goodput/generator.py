@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
+from benchmarks.goodput.access import Pattern
 from benchmarks.goodput.bound import compute_bound
 from benchmarks.goodput.workload import ARCHIVE_SITE, COMPUTE_SITES, DISK_RATE, Fault, File, Job, Parameters, Workload
 from costage.model.errors import UsageError
@@ -24,9 +25,12 @@ _SCATTER_FACTOR = 8
 """A scattered dataset selects from a part of the archive of this many times its size."""
 _MAX_SCATTERED_RUN_COUNT = 100
 _PERMANENT_DURATION = 1e9
+_COLD_JOB_INTERVAL = 6
 
 
 def generate_workload(parameters: Parameters) -> Workload:
+    if parameters.warm_size:
+        return _draw_steady_workload(parameters, parameters.warm_size)
     for draw_index in range(_MAX_DRAW_COUNT):
         workload = _draw_workload(parameters, f"{parameters.seed}.{draw_index}" if draw_index else str(parameters.seed))
         size = sum(file.size for file in workload.files)
@@ -90,20 +94,80 @@ def _draw_workload(parameters: Parameters, seed: str) -> Workload:
     return replace(workload, jobs=list(_complete_jobs(workload, jobs, create_generator("access"))))
 
 
+def _iterate_job_kinds(site_names: Sequence[str], generator: random.Random) -> Iterator[tuple[str, Pattern, bool]]:
+    """Yield each job's site, pattern and whether it is cold. Shuffled rounds give even a short run its proportions."""
+    patterns: tuple[Pattern, ...] = ("sequential", "scan")
+    kinds = list(itertools.product(site_names, patterns))
+
+    def iterate_rounds() -> Iterator[tuple[str, Pattern]]:
+        while True:
+            yield from generator.sample(kinds, len(kinds))
+
+    streams = {False: iterate_rounds(), True: iterate_rounds()}
+    while True:
+        cold_index = generator.randrange(_COLD_JOB_INTERVAL)
+        for index in range(_COLD_JOB_INTERVAL):
+            yield *next(streams[index == cold_index]), index == cold_index
+
+
+def _draw_steady_workload(parameters: Parameters, warm_size: float) -> Workload:
+    """A warm job reads consecutive files of the pool, and a cold job two cartridges of its own.
+
+    `job_count` only compresses the arrival times and adds jobs at the end, so two arrival rates run the same jobs.
+    """
+    generator, arrival_generator, access_generator = (
+        random.Random(f"{parameters.seed} {part}") for part in ("jobs", "arrivals", "access")
+    )
+    topology, rate = _generate_topology(parameters, warm_size, generator), parameters.worker_rate
+    files = [
+        File(f"/data/pool/events{index:05d}.dat", size, f"W{cartridge:05d}", position)
+        for index, size in enumerate(_draw_file_sizes(parameters, warm_size, generator))
+        for position, cartridge in [divmod(index, parameters.drive_count)]
+    ]
+    datasets, jobs = [list(range(len(files)))], []
+    gaps = [arrival_generator.expovariate(1) for _ in range(parameters.job_count)]
+    kinds = _iterate_job_kinds([site.name for site in topology.sites[1:]], generator)
+    for index, (site, pattern, is_cold) in enumerate(itertools.islice(kinds, parameters.job_count)):
+        worker_count = generator.randint(*parameters.worker_counts)
+        sizes = _draw_file_sizes(parameters, worker_count * rate * parameters.run_time, generator)
+        if is_cold:
+            datasets.append(list(range(len(files), len(files) + len(sizes))))
+            files += (
+                File(f"/data/run{index:05d}/events{number:05d}.dat", size, f"T{index:04d}{number % 2}", number // 2)
+                for number, size in enumerate(sizes)
+            )
+        else:
+            first_index = generator.choice(datasets[0])
+            datasets.append(sorted({(first_index + offset) % len(datasets[0]) for offset in range(len(sizes))}))
+        user = generator.choice([user.name for user in topology.users if user.site == site])
+        arrival_time = parameters.arrival_period * sum(gaps[:index]) / sum(gaps)
+        job = Job(f"job{index:03d}", user, site, arrival_time, index + 1, worker_count, rate, pattern)
+        jobs.append((job, generator.uniform(1.5, 3.0)))
+    faults = _generate_faults(parameters, topology, random.Random(parameters.seed)) if parameters.has_faults else []
+    cached = [(site.name, 0) for site in topology.sites if site.servers]
+    workload = Workload(parameters, topology, files, datasets, [], faults, cached)
+    return replace(workload, jobs=list(_complete_jobs(workload, jobs, access_generator)))
+
+
+def _draw_file_sizes(parameters: Parameters, total_size: float, generator: random.Random) -> list[int]:
+    min_size, max_size = (limit * parameters.median_file_size for limit in parameters.file_size_limits)
+    log_median, sizes = math.log(parameters.median_file_size), []
+    while total_size > 0:
+        if min_size <= (size := generator.lognormvariate(log_median, parameters.file_size_sigma)) <= max_size:
+            sizes.append(math.ceil(size))
+            total_size -= sizes[-1]
+    return sizes
+
+
 def _generate_datasets(parameters: Parameters, generator: random.Random) -> tuple[list[int], list[Sequence[int]]]:
     """Return the sizes of the archive's files, and each dataset's indexes into them."""
     share_size = parameters.worker_rate * parameters.run_time
-    min_size, max_size = (limit * parameters.median_file_size for limit in parameters.file_size_limits)
-    log_median = math.log(parameters.median_file_size)
     sizes: list[int] = []
     ranges = []
     start = 0
     for _ in range(parameters.dataset_count):
         missing_size = generator.uniform(*parameters.worker_counts) * share_size - sum(sizes[start:])
-        while missing_size > 0:
-            if min_size <= (size := generator.lognormvariate(log_median, parameters.file_size_sigma)) <= max_size:
-                sizes.append(math.ceil(size))
-                missing_size -= sizes[-1]
+        sizes += _draw_file_sizes(parameters, missing_size, generator)
         ranges.append(range(start, len(sizes)))
         start = len(sizes) - int((len(sizes) - start) * parameters.shared_fraction)
     return sizes, [
@@ -146,9 +210,8 @@ def _generate_servers(parameters: Parameters, capacity: float, generator: random
 
         def build_disks(count: int, weight: float) -> Server:
             size = round(capacity * weight / sum(site_weights) / count)
-            return Server(
-                count, size, parameters.server_rate, parameters.disks_per_host, hard_disk=True, memory=size // 4
-            )
+            memory = parameters.server_memory or size // 4
+            return Server(count, size, parameters.server_rate, parameters.disks_per_host, hard_disk=True, memory=memory)
 
         return [(build_disks(*pair),) if pair[0] else () for pair in zip(counts, site_weights, strict=True)]
     weights = [[generator.uniform(0.7, 1.3) for _ in range(count)] for count in counts]
@@ -241,6 +304,9 @@ def _generate_jobs(
 def _size_scan(workload: Workload, job: Job, site: Site, generator: random.Random) -> Job:
     """Draw the coverage. The job gets fewer workers, or else more coverage, if its site's disks require it."""
     parameters, min_workers = workload.parameters, workload.parameters.worker_counts[0]
+    if parameters.warm_size:  # One pass then takes as long as a sequential job's.
+        coverage = generator.uniform(*parameters.coverages)
+        return replace(job, coverage=coverage, worker_count=max(round(job.worker_count * coverage), 1))
     max_stream_count = MAX_JOB_DISK_FRACTION * sum(server.count for server in site.servers) * DISK_RATE / job.rate
     min_coverage, max_coverage = parameters.coverages
     coverage = generator.uniform(min(max(min_coverage, min_workers / max_stream_count), max_coverage), max_coverage)
@@ -271,7 +337,9 @@ def _complete_jobs(workload: Workload, jobs: list[tuple[Job, float]], generator:
         kind = job.pattern, job.uses_mount
         has_tasks = _is_selected(counts[kind] + (job.pattern == "scan"), parameters.task_fraction)
         counts.update([job.pattern, kind])
-        yield replace(job, files_per_task=parameters.files_per_task if has_tasks else None)
+        # A task of one pass has as many more files as its coverage is lower, and so the same duration.
+        file_count = round(parameters.files_per_task / (job.coverage if parameters.warm_size else 1))
+        yield replace(job, files_per_task=file_count if has_tasks else None)
 
 
 def _generate_faults(parameters: Parameters, topology: Topology, generator: random.Random) -> list[Fault]:

@@ -28,16 +28,34 @@ def add_workload_options(parser: argparse.ArgumentParser, default_scale: str = "
     )
 
 
+def add_rate_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--jobs-per-hour",
+        nargs="+",
+        type=float,
+        metavar="RATE",
+        help="for --scale steady or week: bisect these arrival rates for the highest that passes",
+    )
+
+
 def add_timeout_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--timeout", type=float, help="the seconds after which unfinished jobs are given up")
 
 
-def build_workload(parser: argparse.ArgumentParser, options: argparse.Namespace) -> Workload:
+def build_workload(
+    parser: argparse.ArgumentParser, options: argparse.Namespace, jobs_per_hour: float | None = None
+) -> Workload:
     values = msgspec.structs.asdict(SCALES[options.scale])
     values |= {name: value for name, value in vars(options).items() if name in values and value is not None}
     try:
         for name, _, value in (setting.partition("=") for setting in options.set):
             values[name] = json.loads(value)
-        return generate_workload(msgspec.convert(values, Parameters))
-    except (ValueError, msgspec.ValidationError, UsageError) as error:
+        parameters = msgspec.convert(values, Parameters)
+        if jobs_per_hour is not None:
+            job_count = round(jobs_per_hour * parameters.arrival_period / 3600)
+            if parameters.max_turnaround is None or job_count < 1:
+                raise UsageError(f"--jobs-per-hour {jobs_per_hour:g} needs max_turnaround and at least one job")
+            parameters = msgspec.structs.replace(parameters, job_count=job_count)
+        return generate_workload(parameters)
+    except (ValueError, OverflowError, msgspec.ValidationError, UsageError) as error:
         parser.error(f"invalid parameters: {error}")

@@ -12,7 +12,7 @@ from benchmarks.goodput.faults import Processes, inject_process_fault, is_active
 from benchmarks.goodput.record import JobResult, RunRecord, Sample
 from benchmarks.goodput.sampling import MachineSampler, iterate_samples
 from benchmarks.goodput.spools import limit_spools
-from benchmarks.goodput.submitter import Run, submit_jobs
+from benchmarks.goodput.submitter import Run, stage_cached_files, submit_jobs
 from benchmarks.goodput.workload import ARCHIVE_SITE, Fault, Workload
 from costage.model.errors import CostageError
 from costage.model.identity import Identity
@@ -64,7 +64,7 @@ def list_archive_files(workload: Workload) -> list[ArchiveFile]:
 
 def start_testbed(workload: Workload, directory: Path) -> Testbed:
     """Start the workload's cluster, with its files on tape and empty caches. It stops when this process exits."""
-    testbed = Testbed.start(directory, limit_spools(workload.topology))
+    testbed = Testbed.start(directory, limit_spools(workload))
     if reason := testbed.get_status().unshaped_reason:
         raise CostageError(f"the benchmark needs shaped links: {reason}")
     testbed.archive_files(list_archive_files(workload))
@@ -91,10 +91,13 @@ def measure_run(
         finally:
             finished.set()
         faults.result()
-        return RunRecord(system, workload, run.start_time, results, testbed.read_tape_log(), samples.result())
+        tape_events = [event for event in testbed.read_tape_log() if event["time"] >= run.start_time]
+        return RunRecord(system, workload, run.start_time, results, tape_events, samples.result())
 
 
 def run_workload(workload: Workload, directory: Path, timeout: float | None = None) -> RunRecord:
     with start_testbed(workload, directory) as testbed:
+        if workload.cached_datasets:
+            testbed.run_function(ARCHIVE_SITE, stage_cached_files, workload, testbed.issue_token(Identity("warmup")))
         run_jobs = partial(testbed.run_function, ARCHIVE_SITE, submit_jobs)
         return measure_run(testbed, workload, timeout, "costage", testbed.faults, run_jobs)

@@ -123,11 +123,34 @@ SCALES = {
     "full-cache": replace(
         _COLD_JOBS, figure="idle", recall_window=150.0, job_count=8, user_count=8, arrival_period=1.0, dataset_count=8
     ),
+    # Disk time at the smaller site is the limit, as for the first user, and not tape, slots or cache space.
+    "steady": replace(
+        _ONE_MACHINE,
+        max_turnaround=3 * _ONE_MACHINE.run_time,
+        recall_window=30.0,
+        has_faults=False,
+        job_count=60,
+        user_count=12,
+        arrival_period=300.0,
+        warm_size=15e9,
+        distinct_size=None,
+        is_balanced=False,
+        cache_fraction=5.0,
+        cache_weights=(0, 1, 1),
+        slots=(48, 48),
+        job_weights=(1, 1),
+        server_counts=(20, 10),
+        disks_per_host=2,
+        server_memory=250_000_000,
+        drive_count=3,
+        spool_time=10.0,
+    ),
     "small-files": Parameters(),
     # The first user's true sizes, for the simulator: 9 PB on tape, 2 PB of cache, and jobs of 1 to 3 TB.
     "week": replace(
         _ONE_MACHINE,
         nominal_duration=7 * _DAY,
+        max_turnaround=3 * 3600.0,
         recall_window=_DAY,
         outage_time=300.0,
         server_lost_timeout=600.0,

@@ -2,11 +2,13 @@
 
 from msgspec.structs import replace
 
+from benchmarks.goodput.workload import Workload
 from costage.testbed.topology import Topology
 
-SPOOL_TIME = 30.0
 
-
-def limit_spools(topology: Topology) -> Topology:
-    """Return `topology` with spools that hold `SPOOL_TIME` of a drive's streaming."""
-    return replace(topology, tape=replace(topology.tape, spool_capacity=round(SPOOL_TIME * topology.tape.rate)))
+def limit_spools(workload: Workload) -> Topology:
+    """Return the workload's topology with spools that hold `spool_time` of a drive's streaming."""
+    tape = workload.topology.tape
+    return replace(
+        workload.topology, tape=replace(tape, spool_capacity=round(workload.parameters.spool_time * tape.rate))
+    )

@@ -26,6 +26,7 @@ WORKER_COMMAND = (sys.executable, "-m", worker.__name__)
 TIMEOUT_FACTOR = 8
 """The default timeout of a run, in nominal durations of its workload."""
 _OUTPUT_READ_TIMEOUT = 120.0
+_STAGING_TIMEOUT = 600.0
 _MIN_OUTPUT_RESERVATION = 100_000
 
 
@@ -154,6 +155,14 @@ def _run_job(run: Run, job: Job) -> JobResult:
         if isinstance(error, costage.JobRefusedError):
             result.state = "refused"
     return result
+
+
+def stage_cached_files(workload: Workload, token: str) -> None:
+    client = costage.Client(token=token)
+    handles = [client.stage([file.path for file in files], site=site) for site, files in workload.list_cached_files()]
+    for handle in handles:
+        if (status := handle.wait(_STAGING_TIMEOUT)).state != "completed":
+            raise costage.CostageError(f"the job that warms a cache is {status.state}: {status.reason}")
 
 
 def submit_jobs(run: Run, run_job: Callable[[Run, Job], JobResult] = _run_job) -> list[JobResult]:

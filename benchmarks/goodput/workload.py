@@ -34,6 +34,8 @@ class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     outage_time: float | None = None
     """The duration of a crash, a reboot and a drive failure; by default a sixth of `nominal_duration`."""
     server_lost_timeout: float = 30.0
+    max_turnaround: float | None = None
+    """If set, the figure is the highest arrival rate with a p95 turnaround within it: see `steady`."""
 
     job_count: int = 60
     user_count: int = 24
@@ -64,6 +66,8 @@ class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """In units of `median_file_size`."""
     cartridge_size: float = 240e6
     has_warm_caches: bool = False
+    warm_size: float | None = None
+    """If set, every site starts with a pool of this size, which `generator._draw_steady_workload` explains."""
 
     distinct_size: float | None = None
     """If set, the workload is drawn again until its distinct data is within 5% of this."""
@@ -83,6 +87,8 @@ class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     archive_server_count: int = 4
     disks_per_host: int = 0
     """With 0, servers are unequal and have neither a modelled hard disk nor a memory limit."""
+    server_memory: int | None = None
+    """With hard disks, a server's share of its host's memory; by default a quarter of its capacity."""
     server_rate: float = 12e6
     """A server's share of its host's interface."""
     archive_link_rate: float = 32e6
@@ -91,6 +97,8 @@ class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     drive_rate: float = 8e6
     mount_time: float = 2.5
     seek_time: float = 0.3
+    spool_time: float = 30.0
+    """A mover's spool, and a peer's buffer, hold this much of their drive's streaming."""
 
 
 class File(msgspec.Struct, frozen=True, gc=False):
@@ -162,10 +170,13 @@ class Workload(msgspec.Struct, frozen=True):
     """In arrival order."""
     faults: list[Fault]
     cached_datasets: list[tuple[str, int]] = []
-    """With `has_warm_caches`, the (site, dataset index) pairs of LRU caches at the start, most recently used first."""
+    """The (site, dataset index) pairs that are cached at the start, most recently used first."""
 
     def list_files(self, job: Job) -> list[File]:
         return [self.files[index] for index in self.datasets[job.dataset_index]]
+
+    def list_cached_files(self) -> list[tuple[str, list[File]]]:
+        return [(site, [self.files[index] for index in self.datasets[key]]) for site, key in self.cached_datasets]
 
     def get_requested_size(self, job: Job) -> int:
         return job.get_requested_size(self.list_files(job))

@@ -46,7 +46,7 @@ def create_run(options: argparse.Namespace) -> None:
         for site in workload.topology.sites
     )
     directories = options.data_directory, options.data_directory / "tape"
-    topology, hosts = limit_spools(replace(workload.topology, sites=sites)), read_hosts(options.hosts)
+    topology, hosts = replace(limit_spools(workload), sites=sites), read_hosts(options.hosts)
     create_deployment(options.directory, topology, hosts, *directories, options.first_port)
     (options.directory / _WORKLOAD_NAME).write_bytes(msgspec.json.encode(workload))
     link_faults = [fault for fault in workload.faults if fault.kind == "congested_link"]
@@ -85,7 +85,8 @@ def run_jobs(options: argparse.Namespace) -> None:
     else:
         urls = {mover.drive: "http://{}:{}".format(*get_drive_address(mover)) for mover in config.movers}
         drives = {drive: ServerProxy(url, allow_none=True) for drive, url in urls.items()}
-        results = batch.run_jobs(options.system, config, drives, _launch_command, run)
+        with batch.open_caches(config, drives, _launch_command, run.workload) as caches:
+            results = batch.run_jobs(options.system, config, caches, _launch_command, run)
     save_record(
         RunRecord(options.system, run.workload, run.start_time, results, []), options.log_directory / _JOBS_NAME
     )

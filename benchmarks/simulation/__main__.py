@@ -4,9 +4,10 @@ import argparse
 import math
 from statistics import mean
 
-from benchmarks.goodput.options import add_workload_options, build_workload
+from benchmarks.goodput.options import add_rate_option, add_workload_options, build_workload
 from benchmarks.goodput.record import RunRecord
 from benchmarks.goodput.report import build_report, format_report, get_percentile
+from benchmarks.goodput.steady import format_trials, search_rates
 from benchmarks.simulation.runner import DataPath, Simulation
 from benchmarks.simulation.tape import MountPolicy
 
@@ -34,6 +35,7 @@ def format_turnarounds(record: RunRecord, cold_names: set[str]) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser("python -m benchmarks.simulation", description=__doc__)
     add_workload_options(parser, "week")
+    add_rate_option(parser)
     parser.add_argument(
         "--shared-library", action="store_true", help="put the drives in a library that mounts like CTA"
     )
@@ -44,11 +46,21 @@ def main() -> int:
     if not all(0 < efficiency <= 1 for efficiency in data_path):
         parser.error(f"invalid efficiency in {data_path}: expected more than 0 and at most 1")
     mount_policy = MountPolicy() if options.shared_library else None
-    simulation = Simulation(build_workload(parser, options), mount_policy, data_path)
-    record = simulation.run_workload()
-    report = build_report(record)
-    print(format_report(report), format_turnarounds(record, simulation.cold_names), sep="\n")
-    return int(bool(report.violations))
+    workloads = {rate: build_workload(parser, options, rate) for rate in options.jobs_per_hour or [None]}
+    violations = []
+
+    def run_once(rate: float | None) -> RunRecord:
+        simulation = Simulation(workloads[rate], mount_policy, data_path)
+        report = build_report(record := simulation.run_workload())
+        print(format_report(report), format_turnarounds(record, simulation.cold_names), sep="\n", flush=True)
+        violations.extend(report.violations)
+        return record
+
+    if next(iter(workloads.values())).parameters.max_turnaround:
+        print(format_trials("the simulation", search_rates(workloads, run_once)))
+    else:
+        run_once(None)
+    return int(bool(violations))
 
 
 if __name__ == "__main__":

@@ -74,7 +74,7 @@ class Simulation:
         self._workload = workload
         self._data_path = data_path = data_path or DataPath()
         self._factor = factor = max(workload.parameters.nominal_duration / _MAX_MODEL_DURATION, 1)
-        config = _accelerate_config(build_model_config(limit_spools(workload.topology)), factor)
+        config = _accelerate_config(build_model_config(limit_spools(workload)), factor)
         mount_policy = mount_policy and mount_policy._replace(min_age=mount_policy.min_age / factor)
         self.model = model = ClusterModel(config, workload.files, mount_policy)
         model.network.latency, model.network.efficiency = STORAGE_LATENCY / factor, data_path.link_efficiency
