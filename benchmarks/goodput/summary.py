@@ -6,6 +6,7 @@ from benchmarks.goodput import attribution, usage
 from benchmarks.goodput.missed_jobs import describe_missed_jobs
 from benchmarks.goodput.record import RunRecord
 from benchmarks.goodput.worker import WorkerResult
+from costage.testbed.drive_delays import sum_delays
 from costage.testbed.tape_log import TapeSummary
 
 MAX_SUMMARY_LENGTH = 1700
@@ -35,6 +36,8 @@ def _describe_waits(record: RunRecord, makespan: float) -> list[str]:
     stalls = sorted((stall for each in attributions.values() for stall in each.stalls), reverse=True)[:_STALL_COUNT]
     stall_texts = (f"{each.resource} {each.duration:.0f}@{each.start_time:.0f} {each.cause}" for each in stalls)
     lines = [f"{resource} s: {_format_times(each.times)}" for resource, each in attributions.items()]
+    if thread_times := _format_times(sum_delays(record.tape_events)):
+        lines.insert(1, f"its thread while the buffer was full, s: {thread_times}")
     return [*lines, f"stalls, s@start: {', '.join(stall_texts) or 'none'}"]
 
 

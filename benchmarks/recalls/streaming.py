@@ -11,6 +11,7 @@ import psutil
 import costage
 from costage.model.units import parse_rate, parse_size
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Testbed, Topology
+from costage.testbed.drive_delays import sum_delays
 from costage.testbed.tape_content import matches_content
 from costage.testbed.tape_log import summarize_tape_log
 
@@ -35,9 +36,13 @@ def verify_files(files: list[ArchiveFile]) -> None:
 
 def measure_staging(testbed: Testbed, files: list[ArchiveFile]) -> None:
     mover = psutil.Process(testbed.get_process("mover-0").pid)
-    start_cpu_time = sum(mover.cpu_times()[:2])
+
+    def measure_cpu_time() -> float:
+        return sum(sum(process.cpu_times()[:2]) for process in (mover, *mover.children()))
+
+    start_cpu_time = measure_cpu_time()
     end_time = testbed.run_function(SITE, stage_dataset)
-    cpu_time, size = sum(mover.cpu_times()[:2]) - start_cpu_time, sum(file.size for file in files)
+    cpu_time, size = measure_cpu_time() - start_cpu_time, sum(file.size for file in files)
     testbed.run_function(SITE, verify_files, files)
     mount, *reads = events = testbed.read_tape_log()
     assert summarize_tape_log(events).read_size == size
@@ -47,6 +52,8 @@ def measure_staging(testbed: Testbed, files: list[ArchiveFile]) -> None:
     gaps = [duration - read["duration"] for read, duration in intervals if not read["offset"]]
     print(f"mover: {cpu_time / size * 1e9:.2f} CPU-s/GB")
     print(f"last replica sealed {end_time - reads[-1]['time']:.2f} s after the last read")
+    thread_times = ", ".join(f"{state} {seconds:.1f} s" for state, seconds in sum_delays(reads).items())
+    print(f"the drive's thread while its buffer was full: {thread_times or 'never'}")
     print(f"between two files: {mean(gaps or [0]) * 1e3:.1f} ms")
     print(f"inside a file: {sum(length for length, _ in inner) / sum(each for _, each in inner) / 1e6:.0f} MB/s")
     print(f"from the mount to the last read: {size / (reads[-1]['time'] - mount['time']) / 1e6:.0f} MB/s")

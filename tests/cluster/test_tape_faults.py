@@ -4,6 +4,7 @@ import os
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 import costage
@@ -83,6 +84,22 @@ def test_restarted_mover_logs_no_first_read_as_a_lost_copy(testbed, dataset):
     testbed.faults.restart_process(mover)
     dataset.finish_load()
     assert [path for path in dataset.paths if f"{path} again, with cause copies_lost" in read_mover_logs(testbed)] == []
+
+
+def test_mover_and_its_send_process_end_together_and_resume_without_a_second_read(testbed, dataset):
+    mover = get_mover(dataset.start_load())
+
+    def find_send_process():
+        return psutil.Process(testbed.get_process(mover).pid).children()
+
+    find_send_process()[0].kill()
+    wait_until(lambda: testbed.get_process(mover).state == "exited")
+    testbed.faults.restart_process(mover)
+    (send_process,) = wait_until(find_send_process)
+    testbed.faults.kill_process(mover)
+    wait_until(lambda: not send_process.is_running() or send_process.status() == psutil.STATUS_ZOMBIE)
+    testbed.faults.restart_process(mover)
+    assert dataset.finish_load().repeated_paths == []
 
 
 def test_corrupt_spool_file_is_never_served(testbed, dataset):

@@ -1,5 +1,6 @@
 import asyncio
 import os
+import socket
 import threading
 from types import SimpleNamespace
 
@@ -8,6 +9,8 @@ import pytest
 from costage.model.records import ClusterMap, FileInfo, ReplicaLocation, Server
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
+from costage.mover.send_channel import Channel
+from costage.mover.send_process import SendService
 from costage.mover.send_rates import SendRates
 from costage.mover.sender import MIN_STREAMED_SIZE, Sender
 from costage.mover.spool import RecallSpool
@@ -16,6 +19,7 @@ from costage.protocol.mover_api import MoverOrders, RecallOrder
 from costage.tape.drive import TapeReadError, open_drive
 from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 from costage.testbed.tape_content import matches_content
+from costage.transfer.write.writer import cancel_tasks
 from tests.block_servers import BlockServers, read_block
 
 LAYOUT = build_layout(1, "east", dict.fromkeys("abc", 1))
@@ -27,14 +31,14 @@ REPLICA_SIZE = sum(LAYOUT.compute_stored_bytes(CONTENT_ID, SIZE).values())
 class Recall:
     """A read whose drive pauses after the last byte, until `may_finish` is set."""
 
-    def __init__(self, cluster, directory):
+    def __init__(self, cluster, directory, channel):
         self.cluster, self.library = cluster, TapeLibrary(directory / "tape")
         (entry,) = self.library.add_files([ArchiveFile("/data/a", SIZE, "A")])
         self.file = FileInfo(1, entry.path, SIZE, CONTENT_ID, entry.checksum)
         self.drive = open_drive(build_tape_config(self.library.directory, 1e12, 0.0, 0.0), "drive-0")
         self.drive.mount_cartridge("A")
         self.spool = RecallSpool(directory / "spool", 10**9)
-        self.sender = Sender(cluster.pool, self.spool, SendRates(None, None, None))
+        self.sender = Sender(channel, self.spool)
         self.may_finish = threading.Event()
 
     def set_destination(self, generation):
@@ -66,7 +70,9 @@ class Recall:
         return read
 
     async def check_replica(self, generation):
-        await self.sender._stragglers.drain(30)
+        async with asyncio.timeout(30):
+            while self.sender._sends:
+                await asyncio.sleep(0.01)
         for number in range(count_blocks(SIZE)):
             connection = self.cluster.get_connection(LAYOUT.get_server(CONTENT_ID, number))
             key, length = PieceKey(CONTENT_ID, generation), LAYOUT.get_block_length(SIZE, number)
@@ -79,9 +85,15 @@ async def recall(tmp_path):
     async with BlockServers(tmp_path) as cluster:
         for name in LAYOUT.servers:
             cluster.start_server(name)
-        yield (recall := Recall(cluster, tmp_path))
+        channels = [await Channel.open_socket(each) for each in socket.socketpair()]
+        recall = Recall(cluster, tmp_path, channels[0])
+        service = SendService(channels[1], cluster.pool, tmp_path / "spool", SendRates(None, None, None))
+        tasks = [asyncio.create_task(each) for each in (service.serve_channel(), recall.sender.receive_results())]
+        yield recall
         recall.may_finish.set()
-        await recall.sender.aclose()
+        await cancel_tasks(tasks)
+        for channel in channels:
+            channel.close()
 
 
 async def test_blocks_travel_once_during_the_read_and_are_stored_only_after_it(recall):
@@ -106,6 +118,14 @@ async def test_blocks_of_a_read_with_a_wrong_checksum_are_never_stored(recall):
     await asyncio.to_thread(recall.read_file)
     await recall.sender.send_file(recall.file, destination)
     await recall.check_replica(1)
+
+
+async def test_blocks_beyond_the_read_are_not_loaded(recall):
+    recall.may_finish.set()
+    await asyncio.to_thread(recall.read_file)
+    reader = recall.spool.open_file(recall.file)
+    await reader.read_block(0, end_number=2)
+    assert list(reader._loaded_blocks) == [1]
 
 
 async def test_destination_that_changes_during_the_read_keeps_no_blocks(recall):

@@ -2,10 +2,7 @@
 
 import asyncio
 import contextlib
-import datetime
 import importlib
-import json
-import logging
 import os
 import signal
 import socket
@@ -21,7 +18,7 @@ from costage.model.errors import UsageError
 from costage.model.processes import raise_descriptor_limit
 from costage.model.roles import get_roles
 from costage.protocol.event_loop import create_event_loop
-from costage.protocol.rpc_base import current_request_id
+from costage.protocol.service_log import configure_logging
 
 SERVICE_MODULES = {
     "broker": "costage.broker.service",
@@ -31,30 +28,6 @@ SERVICE_MODULES = {
     "gateway": "costage.access.gateway.service",
     "etcd": "costage.store.service",
 }
-_STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message"}
-
-
-class JsonFormatter(logging.Formatter):
-    """One JSON object a line. Fields passed as `extra`, such as `job_id`, become keys."""
-
-    def __init__(self, process_name: str) -> None:
-        super().__init__()
-        self._process_name = process_name
-
-    def format(self, record: logging.LogRecord) -> str:
-        entry = {
-            "time": datetime.datetime.fromtimestamp(record.created, datetime.UTC).isoformat(timespec="milliseconds"),
-            "level": record.levelname.lower(),
-            "process": self._process_name,
-            "logger": record.name,
-            "message": record.getMessage(),
-        }
-        if request_id := current_request_id.get():
-            entry["request_id"] = request_id
-        entry |= {key: value for key, value in vars(record).items() if key not in _STANDARD_ATTRIBUTES}
-        if record.exc_info:
-            entry["exception"] = self.formatException(record.exc_info)
-        return json.dumps(entry, default=str)
 
 
 async def _run_until_signal(service: Coroutine[Any, Any, None]) -> None:
@@ -115,10 +88,7 @@ def _restrict_data_directory(config_path: Path, role: str, name: str) -> None:
 def command(role: str, config_path: Path, name: str | None, log_level: str) -> None:
     """Run one service process until SIGTERM. It logs JSON lines to standard error."""
     name = name or _find_local_process(config_path, role)
-    handler = logging.StreamHandler()
-    handler.setFormatter(JsonFormatter(name))
-    logging.basicConfig(level=log_level.upper(), handlers=[handler])
-    logging.captureWarnings(True)
+    configure_logging(name, log_level.upper())
     raise_descriptor_limit()
     _restrict_data_directory(config_path, role, name)
     service_module = importlib.import_module(SERVICE_MODULES[role])

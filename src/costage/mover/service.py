@@ -20,19 +20,15 @@ from costage.mover import messages
 from costage.mover.drive_runner import DriveRunner
 from costage.mover.ledger import Ledger
 from costage.mover.scheduler import DriveScheduler, get_stall_timeout
-from costage.mover.send_rates import SendRates
-from costage.mover.sender import MIN_STREAMED_SIZE, Sender
-from costage.mover.spool import BlockSource, RecallSpool, SpoolDamagedError
+from costage.mover.send_channel import Channel
+from costage.mover.sender import Send, Sender, start_send_process
+from costage.mover.spool import BlockSource, RecallSpool, SpoolDamagedError, get_spool_directory
 from costage.mover.spool_sharing import SpoolSharing
-from costage.protocol.capabilities import load_authority
 from costage.protocol.mover_api import MoverOrders, MoverReport
 from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
 from costage.protocol.service_api import REPORT_INTERVAL
-from costage.protocol.tls import create_client_context
 from costage.protocol.tokens import TokenIssuer
 from costage.tape.drive import open_drive
-from costage.transfer.pool import ConnectionPool
-from costage.transfer.write.writer import ReplicaWriter
 
 TICK_INTERVAL = 0.1
 BUSY_REPORT_INTERVAL = 0.25
@@ -56,18 +52,16 @@ class Mover:
         self,
         config: ClusterConfig,
         mover: MoverConfig,
-        pool: ConnectionPool,
+        channel: Channel,
         send_report: Callable[[MoverReport], Awaitable[MoverOrders]],
-        send_rates: SendRates,
         fetch_blocks: BlockSource | None = None,
     ) -> None:
         self._config = config
         self._spool_sync_interval = mover.spool_sync_interval
         self._send_report = send_report
-        self._send_rates = send_rates
         drive = open_drive(config.tape, mover.drive)
         drive.recall_window = config.recall_window
-        self.spool = RecallSpool(Path(mover.data_directory, "spool"), mover.spool_capacity)
+        self.spool = RecallSpool(get_spool_directory(mover), mover.spool_capacity)
         self._ledger = Ledger(Path(mover.data_directory, "ledger.sqlite"))
         drive.load_state(Path(mover.data_directory))
         entries, spool_sizes = self._ledger.list_entries(), self.spool.list_sizes()
@@ -84,7 +78,7 @@ class Mover:
             else None
         )
         stall_timeout = get_stall_timeout(config)
-        self._sender = Sender(pool, self.spool, send_rates)
+        self._sender = Sender(channel, self.spool)
         self._drive_runner = DriveRunner(
             drive, self.spool, self._ledger, self._sender, stall_timeout, self._complete_read, fetch_blocks
         )
@@ -102,7 +96,7 @@ class Mover:
         try:
             async with self._tasks:
                 self._tasks.create_task(self._exchange_reports())
-                self._tasks.create_task(self._send_rates.run_forever())
+                self._tasks.create_task(self._sender.receive_results())
                 self._tasks.create_task(self._handle_drive_events())
                 self._tasks.create_task(self._maintain_ledger())
                 self._tasks.create_task(
@@ -120,7 +114,6 @@ class Mover:
                     await asyncio.sleep(TICK_INTERVAL)
         finally:
             self._drive_runner.stop_thread()
-            await self._sender.aclose()
 
     def _is_suspect_blocking_drive(self) -> bool:
         with self._scheduler_lock:
@@ -184,9 +177,7 @@ class Mover:
             has_deletion = any(isinstance(each, messages.DeleteSpoolFile) for each in [*self._commands, *commands])
             if commands and isinstance(next_read := commands[-1], messages.ReadFile) and not has_deletion:
                 self._commands += commands[:-1]
-                # A small file's send would take the GIL from this thread now, so it waits for the loop's next event.
-                if event.file.size >= MIN_STREAMED_SIZE:
-                    self._loop.call_soon_threadsafe(self._execute_commands)
+                self._loop.call_soon_threadsafe(self._execute_commands)
                 return next_read
             self._commands += commands
         self._loop.call_soon_threadsafe(self._execute_commands)
@@ -219,8 +210,8 @@ class Mover:
     async def _send_file(self, file: FileInfo, destination: ReplicaLocation) -> None:
         event: messages.Event = messages.SendSucceeded(file, may_lack_pieces=True)
         try:
-            writer = await self._sender.send_file(file, destination)
-            self._tasks.create_task(self._wait_for_pieces(file, writer))
+            send = await self._sender.send_file(file, destination)
+            self._tasks.create_task(self._wait_for_pieces(file, send))
         except (CostageError, OSError) as error:
             _logger.warning("cannot send %s to %s: %s", file.path, destination.site, error)
             event = messages.SendFailed(file, isinstance(error, SpoolDamagedError))
@@ -229,10 +220,9 @@ class Mover:
         if file.size >= BUSY_REPORT_INTERVAL * self._config.tape.drive_rate:
             self._report_due.set()  # A task may be waiting for this file alone.
 
-    async def _wait_for_pieces(self, file: FileInfo, writer: ReplicaWriter) -> None:
-        with contextlib.suppress(CostageError, OSError):
-            if not await writer.wait_until_finished():
-                self._advance_scheduler(self._scheduler.handle_event, messages.PiecesWritten(file))
+    async def _wait_for_pieces(self, file: FileInfo, send: Send) -> None:
+        if await send.has_all_pieces:
+            self._advance_scheduler(self._scheduler.handle_event, messages.PiecesWritten(file))
 
     async def _handle_drive_events(self) -> None:
         previous_event = None
@@ -262,22 +252,17 @@ async def run_service(config_path: Path, name: str) -> None:
     mover = next((mover for mover in config.movers if mover.name == name), None)
     if mover is None:
         raise UsageError(f"{config_path} has no mover named {name!r}")
-    capability = load_authority(config.security_directory).issue_service_capability(name)
-    pool = ConnectionPool(
-        mover.site,
-        capability,
-        create_client_context(config.security_directory),
-        config.servers,
-    )
     issuer = TokenIssuer(config.security_directory)
     client = AsyncRpcClient(config.security_directory, lambda: issuer.get_service_token(name))
     broker = BrokerClient(client, [broker.address for broker in config.brokers])
     try:
-        send_rates, sharing = SendRates(config, mover, client), SpoolSharing(config, mover, client)
-        send_report = functools.partial(broker.call, timeout=REPORT_TIMEOUT)
-        service = Mover(config, mover, pool, send_report, send_rates, sharing.fetch_blocks)
-        async with sharing.serve_spool(service.spool):
-            await service.run()
+        sharing, send_report = (
+            SpoolSharing(config, mover, client),
+            functools.partial(broker.call, timeout=REPORT_TIMEOUT),
+        )
+        async with start_send_process(config_path, name) as channel:
+            service = Mover(config, mover, channel, send_report, sharing.fetch_blocks)
+            async with sharing.serve_spool(service.spool):
+                await service.run()
     finally:
-        pool.close()
         await client.close()

@@ -11,6 +11,7 @@ import errno
 import itertools
 import os
 import shutil
+import sys
 import tempfile
 import threading
 import time
@@ -20,6 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
+from costage.model.config import MoverConfig
 from costage.model.durable import sync_directory
 from costage.model.errors import IntegrityError
 from costage.model.linux import populate_page_cache
@@ -54,6 +56,14 @@ def convert_to_tape_file(file: FileInfo) -> TapeFile:
     return TapeFile(file.path, file.size, file.checksum, file.cartridge or "", file.position)
 
 
+def get_spool_directory(mover: MoverConfig) -> Path:
+    return Path(mover.data_directory, "spool")
+
+
+def get_spool_paths(directory: Path, content_id: int) -> SpoolPaths:
+    return SpoolPaths._make(directory / f"{content_id:016x}.{suffix}" for suffix in SpoolPaths._fields)
+
+
 class SpoolDamagedError(IntegrityError):
     """A verified spool file is missing, unreadable, or no longer matches its tags."""
 
@@ -73,11 +83,11 @@ class SpoolReader:
         except FileNotFoundError as error:
             raise SpoolDamagedError(f"the spool file of {file.path} is missing: {error}") from None
 
-    async def read_block(self, number: int) -> TaggedBlock:
-        """Consecutive blocks are loaded together. An earlier block, which a straggler needs again, is loaded alone."""
+    async def read_block(self, number: int, end_number: int = sys.maxsize) -> TaggedBlock:
+        """Consecutive blocks before `end_number` are loaded together. A straggler's earlier block is loaded alone."""
         if block := self._loaded_blocks.pop(number, None):
             return block
-        count = _READ_BLOCK_COUNT if number >= self._next_number else 1
+        count = min(_READ_BLOCK_COUNT, end_number - number) if number >= self._next_number else 1
         block, *later_blocks = await asyncio.to_thread(self.load_blocks, number, count)
         if later_blocks:
             self._loaded_blocks = {each.number: each for each in later_blocks}
@@ -143,7 +153,7 @@ class RecallSpool:
         self._is_directory_synced = False
 
     def _get_paths(self, content_id: int) -> SpoolPaths:
-        return SpoolPaths._make(self._directory / f"{content_id:016x}.{suffix}" for suffix in SpoolPaths._fields)
+        return get_spool_paths(self._directory, content_id)
 
     def get_size(self, content_id: int) -> int:
         """Return how many bytes of the file the spool has."""

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from costage.model.config import TapeConfig
 from costage.tape.drive import CartridgeBusyError, DriveFailedError, TapeDrive, TapeFile
+from costage.testbed.drive_delays import DelayMeter
 from costage.testbed.tape import TapeLibrary
 
 _BUFFER_DURATION = 0.25
@@ -100,15 +101,21 @@ class SimulatedDrive(TapeDrive):
         seek_time = self._gap_time + (self._head != (file.position, offset)) * self.config.seek_time
         self._head, self._gap_time = None, 0.0
         ready_time = time.monotonic() + seek_time
+        meter: DelayMeter | None = None
         for chunk in self._library.iterate_chunks(cartridge, file.path, offset):
             duration = len(chunk) / self.config.drive_rate
-            ready_time = max(ready_time, time.monotonic() - _BUFFER_DURATION) + duration
+            earliest_time = time.monotonic() - _BUFFER_DURATION
+            thread_times = meter.record_chunk(ready_time < earliest_time) if meter else {}
+            ready_time = max(ready_time, earliest_time) + duration
             self._sleep_until(ready_time)
             # The log records completed transfers: one that fails or whose process dies in `write` has no event.
             write(chunk)
+            event = {"offset": offset, "length": len(chunk), "duration": duration, "seek_time": seek_time}
             self._library.append_event(
-                "read", **fields, offset=offset, length=len(chunk), duration=duration, seek_time=seek_time
+                "read", **fields, **event, **({"thread_times": thread_times} if thread_times else {})
             )
+            if not meter and file.size > _BUFFER_DURATION * self.config.drive_rate:
+                meter = DelayMeter()
             offset += len(chunk)
             seek_time = 0.0
         self._sleep_until(ready_time)
