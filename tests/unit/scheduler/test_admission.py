@@ -137,15 +137,19 @@ def test_stalled_link_does_not_postpone_the_start_deadline_indefinitely(model):
     assert model.wait_for_state(model.submit("/data/cold"), "admitted").start_deadline < model.now + 600
 
 
-def test_job_that_misses_its_start_deadline_is_revoked(model):
+def test_job_whose_staging_has_stopped_at_its_start_deadline_queues_again(model):
     job_id = model.submit("/data/cold")
     deadline = model.wait_for_state(job_id, "admitted").start_deadline
     for drive in model.drives.values():
         drive.is_failed = True
-    view = model.wait_for_state(job_id, "revoked")
-    assert deadline <= view.ended_at < deadline + 1
-    assert "0 of 2 drives" in view.reason
-    assert not model.state.job_plans and not model.state.recalls
+    [notice] = model.wait_for_state(job_id, "queued").notices
+    assert deadline <= model.now < deadline + 1
+    assert (notice.kind, notice.reason_code) == ("revoked", "start_deadline") and "0 of 2 drives" in notice.reason
+    assert not model.state.job_plans
+    for drive in model.drives.values():
+        drive.is_failed = False
+    model.wait_for_state(job_id, "completed")
+    assert model.summarize_tape().amplification == 1
 
 
 def test_job_whose_start_deadline_passes_during_a_broker_outage_gets_a_notice_and_runs(model):

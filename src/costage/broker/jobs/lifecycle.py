@@ -15,7 +15,6 @@ from costage.broker.jobs.runtimes import RuntimePredictor
 from costage.broker.storage.task_runs import reopen_unknown_writers
 from costage.broker.tasks import merge_task_results
 from costage.model.jobs import (
-    CACHE_CODE,
     NOT_RESUMABLE_CODE,
     OVERRUN_CODE,
     STOP_CODES,
@@ -199,7 +198,7 @@ class JobLifecycle:
         should_requeue = (
             (
                 reason.code == TASKS_LOST_CODE
-                or (reason.code == CACHE_CODE and booking.started_at is None)
+                or booking.started_at is None
                 or (state is JobState.REVOKED and job.spec.on_revoke is RevokePolicy.REQUEUE)
             )
             and reason.code != OVERRUN_CODE
