@@ -48,6 +48,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [histories-after-the-rewrites](histories-after-the-rewrites.md) | Histories after the rewrites |
 | [history-checker](history-checker.md) | The history checker |
 | [hot-files](hot-files.md) | One small file with hundreds of readers |
+| [htcondor](htcondor.md) | A third backend; what a real pool corrected |
 | [interleaved-scans](interleaved-scans.md) | Several scans in one file |
 | [job-environments](job-environments.md) | Job environments |
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |

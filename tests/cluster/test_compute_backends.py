@@ -25,9 +25,12 @@ from tests.cluster.conftest import run_testbed
 from tests.programs import require_programs
 from tests.slurm_cluster import NODE_CPU_COUNT, NODES, SlurmCluster
 
+needs_accounts = pytest.mark.skipif(
+    os.geteuid() != 0 and not os.environ.get("CI"), reason="creating accounts needs root"
+)
 pytestmark = [
     require_programs("fusermount3", "/usr/bin/python3", "/usr/sbin/munged", "/usr/sbin/slurmctld", "/usr/sbin/slurmd"),
-    pytest.mark.skipif(os.geteuid() != 0 and not os.environ.get("CI"), reason="creating accounts needs root"),
+    needs_accounts,
 ]
 
 REPOSITORY = Path(__file__).parents[2]

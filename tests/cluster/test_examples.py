@@ -40,10 +40,10 @@ def read_outputs(directory, token=None):
     return [io.BytesIO(client.open(entry.path).read()) for entry in client.list_directory(directory, recursive=True)]
 
 
-def check_dimuon_analysis(testbed, directory, user):
+def check_dimuon_analysis(testbed, directory, user, **variables):
     archive_events(testbed, directory / "dimuon")
     testbed.faults.corrupt_tape(CORRUPT_PATH)
-    options = {"cwd": directory, "env": {"BEARER_TOKEN": testbed.issue_token(Identity(user))}}
+    options = {"cwd": directory, "env": {"BEARER_TOKEN": testbed.issue_token(Identity(user)), **variables}}
     result = testbed.run_command("east", [EXAMPLES / "dimuon/run.sh"], check=True, timeout=200, **options)
     assert CORRUPT_PATH in result.stderr
     assert "80000 muon pairs, Z peak at 91 GeV" in result.stdout

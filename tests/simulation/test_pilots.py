@@ -187,7 +187,7 @@ class World:
     def run_backend(self):
         if self.requests and self.random.random() < 0.3:
             request, count = self.requests.pop()
-            deferral = BackendWait("slurm_pending", "limit") if count < len(request.worker_indexes) else None
+            deferral = BackendWait("pending", "limit") if count < len(request.worker_indexes) else None
             self.dispatcher.handle_submission(records.PilotsSubmitted(request.first_rank, count, "id"), deferral)
         for ranks in self.dispatcher.list_groups().values():
             for rank in ranks:

@@ -17,7 +17,7 @@ from costage.protocol import pilot_api as api
 from costage.worker.pilot.session import PilotSession
 
 TASK_COUNT = 200
-PENDING_WAIT = BackendWait("slurm_pending", "Resources")
+PENDING_WAIT = BackendWait("pending", "Resources")
 
 
 class Attempt:
@@ -201,7 +201,7 @@ def test_lost_pilots_that_had_started_a_task_are_no_failed_starts_after_a_restar
 
 
 def test_deferred_submissions_delay_the_job_with_their_reason_and_never_end_it():
-    dispatcher, deferral = Dispatcher(Attempt(2).opening), BackendWait("slurm_pending", "AssocMaxSubmitJobLimit")
+    dispatcher, deferral = Dispatcher(Attempt(2).opening), BackendWait("pending", "AssocMaxSubmitJobLimit")
     dispatcher.handle_grant(TaskGrant(1, 1, 2, encode_task_set([0, 1])))
     request_count = 0
     for _ in range(1000):
@@ -219,9 +219,19 @@ def test_job_runs_as_soon_as_one_pilot_has_joined_whatever_the_backend_has_last_
     attempt = Attempt(2)
     for wait in (PENDING_WAIT, BackendWait()):
         attempt.dispatcher.handle_status(0, PilotStatus(wait))
-        assert attempt.dispatcher.build_progress().backend_wait.reason_code == "slurm_pending"
+        assert attempt.dispatcher.build_progress().backend_wait.reason_code == "pending"
     attempt.join_pilots(1)
     attempt.dispatcher.handle_status(1, PilotStatus(PENDING_WAIT))
+    assert attempt.dispatcher.build_progress().backend_wait == BackendWait()
+
+
+def test_shares_wait_for_a_pilot_that_the_backend_has_pending():
+    (attempt := Attempt(2, is_joint=True)).join_pilots(0)
+    attempt.dispatcher.handle_status(1, PilotStatus(PENDING_WAIT))
+    attempt.advance_ticks(1000, [0])
+    assert attempt.start_task(0, 0) is None and attempt.dispatcher.build_progress().backend_wait == PENDING_WAIT
+    attempt.join_pilots(1)
+    assert [attempt.start_task(rank, rank) for rank in range(2)] == [0, 1]
     assert attempt.dispatcher.build_progress().backend_wait == BackendWait()
 
 

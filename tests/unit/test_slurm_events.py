@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from costage.agent.compute import slurm
+from costage.agent.compute import batch, slurm
 from costage.agent.compute.backend import Allocation, PilotGroup, PilotRequest
 
 TICKET = '{"secret": "it\'s secret"}'
@@ -20,7 +20,7 @@ def install_stub(tmp_path, monkeypatch):
         path.chmod(0o755)
 
     monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
-    monkeypatch.setattr(slurm, "MIN_POLL_INTERVAL", 0.01)
+    monkeypatch.setattr(batch, "MIN_POLL_INTERVAL", 0.01)
     install_stub("sinfo", "echo 0/8/0/8 4000 2:00:00")
     install_stub("scancel", "")
     return install_stub

@@ -7,13 +7,21 @@ from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
 from costage.model.identity import Identity
-from costage.model.jobs import BackendWait, JobKind, JobState, Notice, NoticeKind, WorkerUsage, merge_usages
+from costage.model.jobs import (
+    PENDING_CODE,
+    BackendWait,
+    JobKind,
+    JobState,
+    Notice,
+    NoticeKind,
+    WorkerUsage,
+    merge_usages,
+)
 from costage.model.units import format_rate, format_size
 from costage.protocol.job_api import GetJob, JobView, ListJobs
 from costage.protocol.service_api import AgentReport, JobReport
 
 _RATE_MARGIN, _TIME_MARGIN, _MEMORY_MARGIN = 1.2, 1.5, 1.25
-_SUBMISSION_WAIT = BackendWait("slurm_pending", "its job is being submitted to Slurm")
 
 
 def _round_up(value: float) -> float:
@@ -48,19 +56,26 @@ class JobProgressViews:
     def __init__(self, context: BrokerContext, job_handlers: Handlers) -> None:
         self._context = context
         self._job_handlers = job_handlers
-        self._batch_sites = {site.name for site in context.config.sites if site.compute_backend != "local"}
+        self._pending_codes = {
+            site.name: f"{site.compute_backend}_{PENDING_CODE}"
+            for site in context.config.sites
+            if site.compute_backend != "local"
+        }
+        """By the name of each site with a batch system."""
         self.handlers: Handlers = {GetJob: self._get_job, ListJobs: self._list_jobs}
 
     def handle_agent_report(self, now: float, report: AgentReport) -> None:
         state = self._context.state
-        for job_report in report.jobs if report.site in self._batch_sites else ():
+        for job_report in report.jobs if report.site in self._pending_codes else ():
             plan, status = state.job_plans.get(job_report.job_id), state.job_statuses.get(job_report.job_id)
             if not (plan and status and (wait := job_report.backend_wait)):
                 continue
             if (plan.site, status.attempt, status.state) != (report.site, job_report.attempt, JobState.RUNNING):
                 continue
+            if is_pending := wait.reason_code == PENDING_CODE:
+                wait = replace(wait, reason_code=self._pending_codes[report.site])
             updated = replace(status, backend_wait=wait)
-            if status.started_attempt != status.attempt and wait.reason_code != _SUBMISSION_WAIT.reason_code:
+            if status.started_attempt != status.attempt and not is_pending:
                 updated = replace(updated, started_attempt=status.attempt, started_at=now)
             if wait.reason_code:
                 self._context.save_wait_times[status.job_id] = now
@@ -72,12 +87,17 @@ class JobProgressViews:
                 self._context.apply(updated)
 
     def _add_backend_wait(self, view: JobView) -> JobView:
-        if view.state is not JobState.RUNNING or view.kind is not JobKind.COMPUTE or view.site not in self._batch_sites:
+        if (
+            view.state is not JobState.RUNNING
+            or view.kind is not JobKind.COMPUTE
+            or view.site not in self._pending_codes
+        ):
             return view
         status = self._context.state.job_statuses[view.id]
         wait = status.backend_wait if status.backend_wait and status.backend_wait.reason_code else None
         if status.started_attempt != status.attempt:
-            view, wait = replace(view, state=JobState.ADMITTED, started_at=None), wait or _SUBMISSION_WAIT
+            view = replace(view, state=JobState.ADMITTED, started_at=None)
+            wait = wait or BackendWait(self._pending_codes[view.site], "its job is being submitted to the batch system")
         return replace(view, reason_code=wait.reason_code, reason=wait.reason) if wait else view
 
     def _list_jobs(self, now: float, identity: Identity, request: ListJobs) -> list[JobView]:

@@ -16,7 +16,7 @@ from costage.worker.process_tree import kill_descendants
 from costage.worker.supervisor import WorkerSupervisor
 
 # The variables that describe the allocation replace the submitter's.
-_ALLOCATION_PREFIXES = ("SLURM", "CUDA_VISIBLE_DEVICES")
+_ALLOCATION_PREFIXES = ("SLURM", "_CONDOR_", "CUDA_VISIBLE_DEVICES")
 _LONG_COMMAND_STACK_SIZE = 24 << 20
 
 

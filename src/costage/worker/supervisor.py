@@ -9,7 +9,6 @@ import functools
 import os
 import queue
 import signal
-import socket
 import threading
 import time
 from collections import deque
@@ -257,9 +256,7 @@ class WorkerSupervisor:
         # A worker that got SIGTERM before its supervisor would fail every task that it took.
         if failure.reason_code in LOSS_CODES or isinstance(error, OSError):
             self._failure = self._failure or failure
-        note = local_task.abort(failure.reason_code)
-        if str(self._directory.path) in note and self._directory.is_remote:
-            note += f" on {socket.gethostname()}"
+        note = self._directory.describe_kept_files(local_task.abort(failure.reason_code))
         return ShareResult(task.index, failure.reason_code, _escape_text(f"{failure}{note}"))
 
     def _finish_task(self, task: Share, local_task: Task, result: ShareResult | None) -> None:

@@ -92,13 +92,13 @@ class Task:
         self._is_committed = True
         self._remove_temporary_directory()
 
-    def abort(self, reason_code: str) -> str:
-        """Set the files of the failed run aside. Return text for the end of the failure's reason."""
+    def abort(self, reason_code: str) -> Path | None:
+        """Set the files of the failed run aside, and return their directory."""
         self._remove_temporary_directory()
         with contextlib.suppress(OSError, ShareError):
-            if self._workspace and not self._is_committed and (path := self._workspace.abort(reason_code)):
-                return f"; its files are in {path}"
-        return ""
+            if self._workspace and not self._is_committed:
+                return self._workspace.abort(reason_code)
+        return None
 
     def _add_notice(self, reason_code: str, reason: str) -> None:
         self.notices.append(Notice(NoticeKind.TASK, reason_code, reason.encode(errors="backslashreplace").decode()))

@@ -87,7 +87,8 @@ class LocalJob:
         try:
             yield
         except ShareError as error:
-            raise ShareError(error.reason_code, str(error) + task.abort(error.reason_code)) from error
+            note = f"; its files are in {path}" if (path := task.abort(error.reason_code)) else ""
+            raise ShareError(error.reason_code, f"{error}{note}") from error
 
     def run_supervisor(self, command, indexes, run_count=1, **fields):
         with contextlib.closing(self.create_runner(command, **fields)) as runner:

@@ -15,7 +15,7 @@ from costage.model.config import AbsolutePath, Section
 from costage.model.jobs import BackendWait, JobState
 from costage.protocol.pilot_api import REFUSED_EXIT_STATUS, UNREACHABLE_EXIT_STATUS
 
-PENDING_CODE, SUSPENDED_CODE = "slurm_pending", "suspended"
+SUSPENDED_CODE = "suspended"
 
 
 class BackendOptions(Section, frozen=True, kw_only=True):
@@ -43,7 +43,7 @@ class PilotRequest(msgspec.Struct, frozen=True):
     first_rank: int
     count: int
     is_joint: bool
-    """Either all pilots run, or none."""
+    """The pilots are of use only together, so the backend accepts all or none."""
 
 
 class PilotGroup(msgspec.Struct, frozen=True):

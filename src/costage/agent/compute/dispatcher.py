@@ -11,11 +11,20 @@ import msgspec
 from msgspec.structs import replace
 
 from costage.agent.compute import records
-from costage.agent.compute.backend import PENDING_CODE, SUSPENDED_CODE, Interruption, PilotGroup, PilotStatus
+from costage.agent.compute.backend import SUSPENDED_CODE, Interruption, PilotGroup, PilotStatus
 from costage.agent.compute.progress import JobProgress, add_usages
 from costage.agent.compute.task_table import TaskTable
 from costage.model.errors import ConflictError, ProtocolError, UnavailableError
-from costage.model.jobs import BackendWait, JobState, Notice, NoticeKind, RevokePolicy, TaskGrant, WorkerUsage
+from costage.model.jobs import (
+    PENDING_CODE,
+    BackendWait,
+    JobState,
+    Notice,
+    NoticeKind,
+    RevokePolicy,
+    TaskGrant,
+    WorkerUsage,
+)
 from costage.model.tasks import decode_mask, encode_mask
 from costage.protocol import pilot_api as api
 
@@ -218,7 +227,7 @@ class Dispatcher:
         It counts calls and not time, so a pause of the agent revokes no job. Nor does silence while it `is_isolated`.
         """
         self._retry_tick_count = max(self._retry_tick_count - 1, 0)
-        self._joint_tick_count += self.tasks.count_free_workers() > 0
+        self._joint_tick_count += self.tasks.count_free_workers() > 0 and not self._find_joint_wait()
         has_reconnection, self._has_reconnection = self._has_reconnection, False
         has_silent_pilot, self._is_save_due = False, True
         # Pilots with a joint start share one allocation, which ends with the last of them.
@@ -512,8 +521,18 @@ class Dispatcher:
     def get_interruption(self) -> Interruption | None:
         return self.interruption or (None if self.tasks.started else self._start_failure)
 
+    def _find_joint_wait(self) -> BackendWait | None:
+        """Return why no share has started, if the backend has a pilot of one in its queue."""
+        if not self.opening.has_joint_start or self.tasks.unassigned != self._task_mask:
+            return None
+        waits = (pilot.wait for pilot in self._pilots.values() if not pilot.instance_id)
+        return next((wait for wait in waits if wait and wait != _CONNECTION_WAIT), None)
+
     def _get_wait(self) -> BackendWait | None:
-        """The job waits only if none of its pilots runs."""
+        """Unless its shares wait for each other, the job waits only if none of its pilots runs."""
+        if self._pilots and self.opening.has_joint_start and self.tasks.unassigned == self._task_mask:
+            is_known = any(pilot.wait for pilot in self._pilots.values())
+            return self._find_joint_wait() or (_CONNECTION_WAIT if is_known else self._deferral)
         wait = None
         for pilot in self._pilots.values():
             if pilot.wait and not pilot.wait.reason_code:

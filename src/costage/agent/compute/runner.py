@@ -8,6 +8,7 @@ import sqlite3
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -16,9 +17,10 @@ from costage.agent.compute import directories, scratch
 from costage.agent.compute.accounts import resolve_account
 from costage.agent.compute.attempt_run import SAVE_RETRY_DELAY, AttemptRun
 from costage.agent.compute.attempt_store import AttemptStore
-from costage.agent.compute.backend import ComputeBackend, Interruption, PilotRequest, Submission
+from costage.agent.compute.backend import BackendOptions, ComputeBackend, Interruption, PilotRequest, Submission
 from costage.agent.compute.client_files import ClientFileCache
 from costage.agent.compute.directories import AttemptDirectory, LaunchRecord
+from costage.agent.compute.htcondor import HTCondorBackend, HTCondorOptions
 from costage.agent.compute.launch import build_launch_record, build_opening, list_first_paths
 from costage.agent.compute.local import LocalBackend, LocalOptions
 from costage.agent.compute.logs import LogSource
@@ -53,22 +55,26 @@ _STEP_INTERVAL_PER_JOB = 0.001
 _ISOLATION_TIME = 2 * HEARTBEAT_INTERVAL
 _MAX_HEARTBEAT_RATE = 2000
 """With more pilots, each sends half as many. A longer period would leave too little of the time until a notice."""
+_BACKENDS: dict[str, tuple[Callable[[Any], ComputeBackend], type[BackendOptions]]] = {
+    "local": (LocalBackend, LocalOptions),
+    "slurm": (SlurmBackend, SlurmOptions),
+    "htcondor": (HTCondorBackend, HTCondorOptions),
+}
 
 _logger = logging.getLogger(__name__)
 
 
 def create_backend(site: SiteConfig) -> tuple[ComputeBackend, str | None]:
     """Return the site's backend, and the configured parent of its job directories."""
+    if site.compute_backend not in _BACKENDS:
+        expected = ", ".join(_BACKENDS)
+        raise UsageError(f"invalid compute_backend {site.compute_backend!r} of site {site.name}: expected {expected}")
+    backend_type, options_type = _BACKENDS[site.compute_backend]
     try:
-        if site.compute_backend == "local":
-            local_options = convert_section(site.compute_options, LocalOptions)
-            return LocalBackend(local_options), local_options.job_directory
-        if site.compute_backend == "slurm":
-            slurm_options = convert_section(site.compute_options, SlurmOptions)
-            return SlurmBackend(slurm_options), slurm_options.job_directory
+        options = convert_section(site.compute_options, options_type)
     except (UsageError, msgspec.ValidationError) as error:
         raise UsageError(f"invalid compute_options of site {site.name}: {error}") from None
-    raise UsageError(f"invalid compute_backend {site.compute_backend!r} of site {site.name}: expected local or slurm")
+    return backend_type(options), options.job_directory
 
 
 class JobRunner:

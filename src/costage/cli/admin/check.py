@@ -1,5 +1,6 @@
 """`costage admin check`. Each `check_*` function yields the problems that it finds."""
 
+import importlib.util
 import os
 import shutil
 import socket
@@ -69,8 +70,11 @@ def check_backends(config: ClusterConfig, processes: list[ProcessConfig]) -> Ite
         except CostageError as error:
             yield str(error)
     for agent in config.agents:
-        if agent in processes and config.get_site(agent.site).compute_backend == "slurm" and not shutil.which("sbatch"):
+        backend = config.get_site(agent.site).compute_backend if agent in processes else None
+        if backend == "slurm" and not shutil.which("sbatch"):
             yield f"{agent.name} uses Slurm, but sbatch is not in PATH"
+        if backend == "htcondor" and not importlib.util.find_spec("htcondor2"):
+            yield f"{agent.name} uses HTCondor, but its Python bindings are missing: install costage[htcondor]"
 
 
 def check_certificate(config: ClusterConfig) -> Iterator[str]:

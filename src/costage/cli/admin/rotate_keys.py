@@ -16,7 +16,7 @@ from costage.cli.admin._options import add_config_option, open_admin_session
 from costage.cli.admin.check import CONNECT_THREAD_COUNT, CONNECT_TIMEOUT
 from costage.model.config import ClusterConfig, ProcessConfig, load_config, split_address
 from costage.model.errors import ConflictError
-from costage.model.jobs import JobState
+from costage.model.jobs import PENDING_CODE, JobState
 from costage.protocol import pki, tls
 from costage.protocol.capabilities import load_cluster_keys
 from costage.protocol.job_api import ListJobs
@@ -56,7 +56,7 @@ def _list_jobs_with_previous_tokens(config_path: Path) -> list[int]:
     """A job's token may have the previous key unless the agent's present process has issued it."""
     session = open_admin_session(config_path)
     jobs = session.call(ListJobs(states=(JobState.ADMITTED, JobState.RUNNING), limit=_MAX_JOB_COUNT))
-    jobs = [job for job in jobs if job.state is JobState.RUNNING or job.reason_code == "slurm_pending"]
+    jobs = [job for job in jobs if job.state is JobState.RUNNING or job.reason_code.endswith(PENDING_CODE)]
     start_times = {site: session.call(GetSiteTelemetry(), site=site).started_at for site in {job.site for job in jobs}}
     return [job.id for job in jobs if (job.started_at or job.submitted_at) < start_times[job.site]]
 

@@ -20,14 +20,16 @@ _PREFIX = "costage-pilot-"
 
 class PilotDirectory:
     def __init__(self, ticket: Ticket) -> None:
-        parent = ticket.scratch_directory or tempfile.gettempdir()
+        sandbox = None if ticket.scratch_directory else os.environ.get("_CONDOR_SCRATCH_DIR")
+        parent = ticket.scratch_directory or sandbox or tempfile.gettempdir()
+        self._is_transient = bool(sandbox)
         try:
             self.path = Path(tempfile.mkdtemp(prefix=_PREFIX, dir=parent))
         except OSError as error:
             raise OSError(
                 f"cannot use the scratch directory {parent} on {os.uname().nodename}: {error.strerror}"
             ) from None
-        self.is_remote = ticket.is_remote
+        self._is_remote = ticket.is_remote
         self.token_path = self.path / "token"
         self.gateway_names: tuple[str, ...] = ()
         """The gateways that the job has used."""
@@ -46,6 +48,13 @@ class PilotDirectory:
 
     def get_task_path(self, task_index: int, suffix: str) -> Path:
         return self.path / f"{task_index}.{suffix}"
+
+    def describe_kept_files(self, path: Path | None) -> str:
+        """Return text for the end of a failure's reason. `path` holds the failed run's files."""
+        is_inside = path and path.is_relative_to(self.path)
+        if not path or (is_inside and self._is_transient):
+            return ""
+        return f"; its files are in {path}" + (f" on {os.uname().nodename}" if is_inside and self._is_remote else "")
 
     def is_lost(self) -> bool:
         return not self.token_path.exists()
