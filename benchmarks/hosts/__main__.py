@@ -8,6 +8,7 @@ import click
 
 from benchmarks.hosts.deployment import configure_client, create_deployment, read_hosts
 from benchmarks.hosts.services import run_services
+from benchmarks.hosts.usage import write_samples
 from costage.model.config import load_config
 from costage.model.errors import CostageError
 from costage.testbed.configuration import DirectoryLayout
@@ -44,6 +45,14 @@ def serve_command(directory: Path, targets: tuple[str, ...], log_directory: Path
     """Run the processes whose host or name is among TARGETS."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     run_services(DirectoryLayout(directory).config, list(targets), log_directory)
+
+
+@commands.command("sample")
+@click.argument("group")
+@click.option("--log-directory", type=_PATH, required=True)
+def sample_command(group: str, log_directory: Path) -> None:
+    """Record this host's usage until a signal. A report sums up the hosts of one GROUP, such as `east compute`."""
+    write_samples(group, log_directory)
 
 
 @commands.command("wait")

@@ -100,15 +100,12 @@ def create_deployment(
     data_directory: Path,
     tape_directory: Path,
     first_port: int,
-    spool_size: int | None = None,
 ) -> None:
     validate_topology(topology)
     layout, tape = DirectoryLayout(directory), topology.tape
     tape_config = build_tape_config(tape_directory, tape.rate, tape.mount_time, tape.seek_time)
     config = build_config(layout, topology, tape_config, getpass.getuser())
     config = _assign_hosts(config, hosts, data_directory, first_port)
-    if spool_size:
-        config = replace(config, movers=tuple(replace(mover, spool_capacity=spool_size) for mover in config.movers))
     validate_config(config)
     layout.root.mkdir(parents=True)
     layout.config.write_text(format_toml(config))
