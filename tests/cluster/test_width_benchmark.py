@@ -13,7 +13,7 @@ from costage.testbed import Topology
 from costage.testbed.configuration import DirectoryLayout
 from costage.testbed.topology import ADMIN_USER, Server, Site, Tape
 
-WORKLOAD = Workload(job_worker_count=2, tasks_per_worker=2, task_times=(0.2, 0.3), dataset_count=1)
+WORKLOAD = Workload("test", job_worker_count=2, tasks_per_worker=2, task_times=(0.2, 0.3), dataset_count=1)
 
 
 @pytest.fixture(scope="module")
@@ -49,7 +49,7 @@ def test_lost_doubled_and_wrong_tasks_are_violations(result):
     checksums = {task.path: task.checksum for task in tasks}
     violations = list(runner.check_tasks([tasks[1], tasks[1], replace(tasks[2], checksum="0"), tasks[3]], checksums))
     assert violations[:2] == ["task 0 has 0 results in the logs", "task 1 has 2 results in the logs"]
-    assert [violation.partition(",")[0] for violation in violations[2:]] == ["task 2 read /width/0/0002 as 0"]
+    assert [violation.partition(",")[0] for violation in violations[2:]] == ["task 2 read /width/test/0/0002 as 0"]
 
 
 def test_output_of_another_run_is_a_violation(testbed, result):

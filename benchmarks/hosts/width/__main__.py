@@ -9,7 +9,7 @@ import msgspec
 
 from benchmarks.hosts.deployment import Host, configure_client, create_deployment, read_hosts
 from benchmarks.hosts.usage import format_usage
-from benchmarks.hosts.width.record import RECORD_SUFFIX, START_LOG_NAME, RunRecord, Workload
+from benchmarks.hosts.width.record import RECORD_SUFFIX, START_LOG_NAME, WORKLOADS, RunRecord
 from benchmarks.hosts.width.report import format_report, get_cutoff_time, list_violations
 from benchmarks.hosts.width.runner import run_jobs, stage_datasets
 from costage.model.config import load_config
@@ -23,6 +23,9 @@ _SERVERS_PER_HOST = 2
 _STAGE_TIMEOUT = 400.0
 _PATH = click.Path(path_type=Path)
 _directory_argument = click.argument("directory", type=_PATH)
+_workload_option = click.option(
+    "--workload", type=click.Choice(list(WORKLOADS)), default="many-jobs", show_default=True
+)
 commands = click.Group(help=__doc__)
 
 
@@ -71,23 +74,27 @@ def create_command(
 
 @commands.command("stage")
 @_directory_argument
-def stage_command(directory: Path) -> None:
+@_workload_option
+def stage_command(directory: Path, workload: str) -> None:
     """On the mover's host: write the datasets to tape, and stage them at every site that has slots."""
     layout = _configure_admin(directory)
     wait_for_cluster(layout.config, _STAGE_TIMEOUT)
-    stage_datasets(layout, Workload(), _STAGE_TIMEOUT)
+    stage_datasets(layout, WORKLOADS[workload], _STAGE_TIMEOUT)
 
 
 @commands.command("run")
 @_directory_argument
 @click.argument("run_name")
-@click.option("--workers", "worker_count", type=click.IntRange(Workload().job_worker_count), default=2000)
+@_workload_option
+@click.option("--workers", "worker_count", default=2000, show_default=True, help="Rounded down to whole jobs.")
 @click.option("--log-directory", type=_PATH, required=True, help="It must exist on every compute host too.")
 @click.option("--timeout", default=400.0, show_default=True, help="Unfinished jobs are then cancelled.")
-def run_command(directory: Path, run_name: str, worker_count: int, log_directory: Path, timeout: float) -> None:
+def run_command(
+    directory: Path, run_name: str, workload: str, worker_count: int, log_directory: Path, timeout: float
+) -> None:
     """On the mover's host: submit the jobs, wait for them, and check every task's input and output."""
     start_log = log_directory.absolute() / START_LOG_NAME
-    run = run_jobs(_configure_admin(directory), Workload(), worker_count, start_log, timeout)
+    run = run_jobs(_configure_admin(directory), WORKLOADS[workload], worker_count, start_log, timeout)
     (log_directory / f"{run_name}{RECORD_SUFFIX}").write_bytes(msgspec.json.encode(run))
     print(f"{sum(bool(job.violations) for job in run.jobs)} of {len(run.jobs)} jobs have violations")
 

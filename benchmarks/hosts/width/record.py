@@ -7,12 +7,23 @@ START_LOG_NAME = "task_starts.jsonl"
 
 
 class Workload(msgspec.Struct, frozen=True):
+    name: str
     rate: float = 0.5e6
     """Of each worker, in bytes a second."""
     job_worker_count: int = 50
     tasks_per_worker: int = 5
     task_times: tuple[float, float] = (20.0, 30.0)
     dataset_count: int = 3
+
+    @property
+    def root(self) -> str:
+        return f"/width/{self.name}"
+
+
+WORKLOADS = {
+    workload.name: workload
+    for workload in (Workload("many-jobs"), Workload("wide-jobs", rate=0.1e6, job_worker_count=650, dataset_count=1))
+}
 
 
 class TaskRun(msgspec.Struct, frozen=True):

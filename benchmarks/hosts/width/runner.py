@@ -26,7 +26,6 @@ from costage.testbed import ArchiveFile
 from costage.testbed.configuration import DirectoryLayout
 from costage.testbed.topology import load_topology
 
-ROOT = "/width"
 _PARALLEL_SUBMISSION_COUNT = 8
 _PARALLEL_READ_COUNT = 16
 """In each checking process."""
@@ -42,7 +41,8 @@ def stage_datasets(layout: DirectoryLayout, workload: Workload, timeout: float) 
     generator = random.Random(0)
     files = [
         ArchiveFile(
-            f"{ROOT}/{dataset_index}/{index:04}", round(generator.uniform(*workload.task_times) * workload.rate)
+            f"{workload.root}/{dataset_index}/{index:04}",
+            round(generator.uniform(*workload.task_times) * workload.rate),
         )
         for dataset_index in range(workload.dataset_count)
         for index in range(workload.job_worker_count * workload.tasks_per_worker)
@@ -50,7 +50,7 @@ def stage_datasets(layout: DirectoryLayout, workload: Workload, timeout: float) 
     archive_files(layout.root, files)
     topology = load_topology(layout.topology)
     client = _create_client(layout, topology.users[0].name)
-    for job in [client.stage(ROOT, site=site.name) for site in topology.sites if site.slots]:
+    for job in [client.stage(workload.root, site=site.name) for site in topology.sites if site.slots]:
         if job.wait(timeout).state != "completed":
             raise UsageError(f"staging did not complete: {job!r}")
 
@@ -128,11 +128,15 @@ def run_jobs(
     layout: DirectoryLayout, workload: Workload, worker_count: int, start_log: Path, timeout: float
 ) -> RunRecord:
     """Submit all jobs at once, and cancel those that have not ended after `timeout`. The client must be an admin's."""
+    if worker_count < workload.job_worker_count:
+        raise UsageError(
+            f"a job of {workload.name} has {workload.job_worker_count} workers: {worker_count} are too few"
+        )
     topology, client = load_topology(layout.topology), costage.Client()
     slot_counts = {site.name: site.slots for site in topology.sites if site.slots}
     sites = _assign_sites(slot_counts, worker_count // workload.job_worker_count)
     users = [topology.users[index % len(topology.users)].name for index in range(len(sites))]
-    datasets = [f"{ROOT}/{index % workload.dataset_count}" for index in range(len(sites))]
+    datasets = [f"{workload.root}/{index % workload.dataset_count}" for index in range(len(sites))]
     start_time = time.time()
     print(f"submitting {len(sites)} jobs at {start_time:.1f}", flush=True)
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(_PARALLEL_SUBMISSION_COUNT) as threads:
