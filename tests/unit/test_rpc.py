@@ -5,6 +5,7 @@ import http.client
 import socket
 import sys
 
+import psutil
 import pytest
 
 from costage.model.config import split_address
@@ -18,12 +19,15 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.protocol import rpc_base
+from costage.protocol.event_loop import create_event_loop
 from costage.protocol.pki import create_security_directory
 from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
 from costage.protocol.rpc_base import MAX_USER_REQUEST_SIZE, BrokerRequest, Request, list_request_types
 from costage.protocol.rpc_server import RpcServer
 from costage.protocol.rpc_sync import RpcClient
 from costage.protocol.tokens import TokenIssuer
+
+CONNECTION_COUNT = 32
 
 
 class Echo(BrokerRequest[tuple[str, str]], frozen=True):
@@ -198,3 +202,24 @@ async def test_interrupt_during_the_close_of_a_response_is_raised(start_server, 
     _, address = await start_server(handle_as_leader)
     monkeypatch.setattr(http.client.HTTPResponse, "flush", interrupt_close)
     await asyncio.to_thread(call_twice)
+
+
+def test_server_accepts_many_connections_in_one_loop_iteration(tmp_path, token):
+    async def count_iterations():
+        server = RpcServer(tmp_path, [], handle_as_leader)
+        port, iteration_count = await server.start("127.0.0.1:0"), 0
+        with contextlib.ExitStack() as stack:
+            for _ in range(CONNECTION_COUNT):
+                stack.enter_context(socket.create_connection(("127.0.0.1", port)))
+            while len(list_accepted_connections(port)) < CONNECTION_COUNT:
+                iteration_count += 1
+                await asyncio.sleep(0)
+        await server.close()
+        return iteration_count
+
+    with asyncio.Runner(loop_factory=create_event_loop) as runner:
+        assert runner.run(count_iterations()) <= 3
+
+
+def list_accepted_connections(port):
+    return [each for each in psutil.Process().net_connections() if each.laddr.port == port and each.raddr]

@@ -23,6 +23,7 @@ from costage.protocol.tokens import TokenVerifier, parse_bearer_header
 
 BODY_TIMEOUT = 60.0
 IDLE_CONNECTION_TIMEOUT = 120.0
+ACCEPT_COUNT = 64
 
 RequestHandler = Callable[[Identity, Any], Awaitable[Any]]
 
@@ -87,7 +88,7 @@ class RpcServer:
             shutdown_timeout=0.2,
         )
 
-    async def start(self, address: str, accept_count: int = 1) -> int:
+    async def start(self, address: str, accept_count: int = ACCEPT_COUNT) -> int:
         """Listen on `address`, and return the port.
 
         libuv accepts one connection for each descriptor and iteration of its loop, which is a few a second in a busy
