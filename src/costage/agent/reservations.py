@@ -3,6 +3,8 @@
 import functools
 import time
 
+from msgspec.structs import replace
+
 from costage.agent.compute.tracker import JobTracker
 from costage.agent.wakeups import Wakeups
 from costage.model.config import ClusterConfig
@@ -47,13 +49,24 @@ class Reservations:
             case JobStatus() if new is None:
                 self._job_sequences.pop(record.job_id, None)
             case JobStatus() if isinstance(old, JobStatus) and old.state is record.state:
-                self.wakeups.notify_key(record.job_id)
+                if (old.notices, old.attempt, old.retry_id) != (record.notices, record.attempt, record.retry_id):
+                    self.wakeups.notify_key(record.job_id)
+            case JobPlan() if isinstance(old, JobPlan) and new and not self._affects_readers(old, record):
+                pass
             case JobPlan() | JobStatus():
                 self._job_sequences[record.job_id] = self._state.sequence
                 self.wakeups.notify_key(record.job_id)
             case Layout() | Server():
                 self._site_sequences[record.site] = self._state.sequence
                 self.wakeups.notify_all()
+
+    def _affects_readers(self, old: JobPlan, new: JobPlan) -> bool:
+        """A job books less after each of its last tasks, and all its readers would locate again each time."""
+        job = self._state.jobs.get(new.job_id)
+        if not (job and job.spec.files_per_task and old.source_rates.keys() == new.source_rates.keys()):
+            return True
+        names = ("source_rates", "disk_counts", "estimated_start", "start_deadline")
+        return replace(old, **{name: getattr(new, name) for name in names}) != new
 
     def _build_file_ids(self, job_id: int, submitted_at: float) -> frozenset[int]:
         return frozenset(self._state.jobs[job_id].file_ids)
