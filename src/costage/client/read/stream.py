@@ -3,6 +3,7 @@
 import math
 import time
 import weakref
+from collections import deque
 from collections.abc import Hashable
 from dataclasses import dataclass
 
@@ -77,12 +78,14 @@ class Stream:
         self._open_count = 0
         self._unseen_range: tuple[Hashable, int, int, float] | None = None
         """The reader, offsets and coverage of the latest bytes that were counted as read from the sink."""
+        self._recent_accesses: deque[tuple[Hashable, Access]] = deque(maxlen=8)
         self._unpredicted_number = -1
         """The first block of a read that was not predicted. Its other blocks cost no further round trip."""
 
     def add_handle(self, handle_id: int) -> None:
         self._handle_ids.add(handle_id)
         self._open_count += 1
+        self._recent_accesses.clear()
 
     def continue_scan(self, offset: int, end: int) -> Window | None:
         """Replace `record_access` for a read that follows the previous one, and moves no window."""
@@ -105,6 +108,8 @@ class Stream:
             cursor = self._find_cursor(access)
             window, number = cursor.window, access.offset // cursor.window.block_size
             window.used_at, unseen_span = now, 0
+            if self.sink:
+                self._discount_repeated_bytes(reader, access)
             if window.sink and (passed_scan := window.scan or self._detector.get_candidate(reader)):
                 unseen_span = window.sink.count_stored_size(passed_scan.position, access.offset)
                 self._record_unseen_bytes(reader, access, unseen_span, passed_scan.coverage)
@@ -158,6 +163,15 @@ class Stream:
                 if self._table.closed_streams.get(self.file) is self:
                     del self._table.closed_streams[self.file]
                 self._end_scans()
+
+    def _discount_repeated_bytes(self, reader: Hashable, access: Access) -> None:
+        """The eviction of a hole can take pages from the read that has just requested them, which then asks again."""
+        if any(
+            other_reader == reader and other.offset <= access.offset and access.end <= other.end and access != other
+            for other_reader, other in self._recent_accesses
+        ):
+            self._context.monitor.record_bytes(-access.size)
+        self._recent_accesses.append((reader, access))
 
     def _record_unseen_bytes(self, reader: Hashable, access: Access, unseen_span: int, coverage: float) -> None:
         """Count what `reader` took from the sink before `access`.
