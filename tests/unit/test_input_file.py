@@ -259,6 +259,24 @@ def test_request_that_competes_with_a_sink_counts_once_in_any_order(session, res
         assert sum(call.args[0] for call in file._context.monitor.record_bytes.call_args_list) == 25 << 12
 
 
+def test_page_that_the_kernel_requests_again_after_an_eviction_counts_once(session, reserved_process):
+    with open_input(session, "/data/large", timeout=20) as file:
+        file.attach_sink(EvictingSink())
+        for offset, length in [(0, 25 << 12), (25 << 12, 1 << 12), (0, 1 << 12)]:
+            file.pread(offset, length)
+        assert sum(call.args[0] for call in file._context.monitor.record_bytes.call_args_list) == 26 << 12
+
+
+def test_mount_fetches_local_runs_whole_so_that_servers_need_not_hold_them(session, reserved_process):
+    with open_input(session, "/data/large", timeout=20) as file:
+        file._context.monitor.rate = 5e6
+        file.attach_sink(EvictingSink())
+        assert file.pread(0, 4 * BLOCK_SIZE) == CONTENT[: 4 * BLOCK_SIZE]
+        loaded_size = (window := get_window(file))._loaded_end * BLOCK_SIZE
+        assert file.pread(4 * BLOCK_SIZE, 2 * BLOCK_SIZE) == CONTENT[4 * BLOCK_SIZE : 6 * BLOCK_SIZE]
+        wait_until(lambda: window.fetched_size >= loaded_size > 16 * BLOCK_SIZE)
+
+
 def test_next_pass_is_pinned_only_behind_the_reader_and_until_it_starts(session, reserved_process, monkeypatch):
     monkeypatch.setattr("costage.client.read.window._CLUSTER_SIZE", 10 * BLOCK_SIZE)
     announce_files(session, ["/data/large"], [], (factory := EvictingSink()).create_sink)

@@ -95,9 +95,10 @@ class Window:
     ) -> None:
         source, rate = file.source, context.monitor.rate * file.is_reserved
         self.block_size = source.block_size
-        if rate and not (
-            is_predicted and source.replicas and source.replicas[0].layout.site == context.reader.pool.site
-        ):
+        self._has_local_reservation = bool(
+            rate and source.replicas and source.replicas[0].layout.site == context.reader.pool.site
+        )
+        if rate and not (is_predicted and self._has_local_reservation):
             while self.block_size > max(_MAX_BLOCK_TIME * rate, _MIN_BLOCK_SIZE):
                 self.block_size //= 2
         self.file = file
@@ -208,6 +209,10 @@ class Window:
         kept_count = min(look_behind_count, first - old_requested.start)
         kept_count *= bool(old_requested) and old_requested.start <= first <= old_requested.stop
         end = self._count_blocks(target.position + target.unseen_span + target.fetch_distance)
+        if end and self.sink and self._has_local_reservation and self._division_count == 1:
+            # A server that sends a whole run at once needs no slots to hold it, and so can load it at any idle moment.
+            run_end = min(self.file.source.get_run_end(end - 1), self._loaded_end)
+            end = max(end, min(run_end, self._count_blocks(self.max_size)))
         end *= target.needs_span and target.may_fetch
         stop = max(end, first, old_requested.stop)
         # With whole stripes in the window, a reconstruction takes no extra bytes.
