@@ -1,4 +1,5 @@
 import asyncio
+import socket
 import threading
 
 import pytest
@@ -6,7 +7,7 @@ import pytest
 from costage.model.errors import InternalError
 from costage.protocol import tls
 from costage.protocol.block import ConnectionFailedError, PieceKey
-from costage.transfer import transport
+from costage.transfer import sockets, transport
 from costage.transfer.connection import BlockConnection
 from costage.transfer.pool import ConnectionPool
 from tests.block_servers import BlockServers, create_block, read_block, write_piece
@@ -71,3 +72,14 @@ async def test_programming_error_is_not_reported_as_a_lost_connection(cluster, m
         monkeypatch.setattr(transport.Transport, name, raise_error)
     with pytest.raises(InternalError, match="AttributeError"):
         await write_piece(cluster.connection, KEY, BLOCKS)
+
+
+async def test_wide_area_socket_has_its_large_receive_buffer_before_the_handshake(monkeypatch):
+    async def record_buffer_size(connection, address):
+        sizes.append(connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF))
+
+    sizes = []
+    monkeypatch.setattr(sockets, "_connect_address", record_buffer_size)
+    for is_wide_area in (False, True):
+        (await sockets.connect_socket("127.0.0.1", 1, is_wide_area=is_wide_area)).close()
+    assert sizes[1] > sizes[0]

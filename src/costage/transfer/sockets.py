@@ -10,8 +10,10 @@ import socket
 import threading
 from typing import Any
 
+from costage.protocol.block import configure_wide_area_socket
 
-async def connect_socket(host: str, port: int) -> socket.socket:
+
+async def connect_socket(host: str, port: int, *, is_wide_area: bool = False) -> socket.socket:
     errors = []
     for family, _, _, _, address in await _resolve_address(host, port):
         try:
@@ -19,6 +21,10 @@ async def connect_socket(host: str, port: int) -> socket.socket:
                 connection = stack.enter_context(socket.socket(family))
                 connection.setblocking(False)
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+                if is_wide_area:
+                    # The handshake then offers the enlarged buffer, which saves a first block over one round trip.
+                    configure_wide_area_socket(connection)
+                    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, 0)  # It limits the window scale.
                 await _connect_address(connection, address)
                 stack.pop_all()
                 return connection

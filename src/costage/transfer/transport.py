@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Protocol
 from costage.model.imports import deferred_import_lock
 from costage.model.linux import TCP_NOTSENT_LOWAT
 from costage.model.striping.tags import Buffer
-from costage.protocol.block import configure_wide_area_socket, cork_socket
+from costage.protocol.block import cork_socket
 from costage.protocol.tls import MAX_TLS_RECORD_SIZE
 from costage.transfer.sockets import connect_socket
 
@@ -41,10 +41,9 @@ async def open_transport(receiver: Receiver, host: str, port: int, tls_context: 
     loop, tls_socket = asyncio.get_running_loop(), None
     if tls_context is not None:
         loop.call_soon(_import_tls_socket)  # The first import then overlaps the round trip of the connection.
-    connection = await connect_socket(host, port)
+    connection = await connect_socket(host, port, is_wide_area=tls_context is not None)
     try:
         if tls_context is not None:
-            configure_wide_area_socket(connection)
             tls_socket, is_readable = _import_tls_socket()(connection, tls_context), asyncio.Event()
             loop.add_reader(connection.fileno(), is_readable.set)
             try:

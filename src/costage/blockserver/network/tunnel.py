@@ -11,7 +11,6 @@ from costage.model.errors import ProtocolError, UnavailableError
 from costage.protocol.block import (
     REQUEST_HEADER,
     Operation,
-    configure_wide_area_socket,
     decode_request_header,
     encode_hello,
 )
@@ -41,9 +40,8 @@ class Forwarder:
         with contextlib.ExitStack() as stack:
             try:
                 async with asyncio.timeout(_CONNECT_TIMEOUT):
-                    target = Channel(await connect_socket(*split_address(addresses[target_name])))
+                    target = Channel(await connect_socket(*split_address(addresses[target_name]), is_wide_area=True))
                     stack.callback(target.close)
-                    configure_wide_area_socket(target.socket)
                     await target.start_tls(self._tls_context)
                     # The target then charges the bytes to the link that they cross.
                     await target.send_all(encode_hello(self._site))
