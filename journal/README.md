@@ -87,6 +87,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [read-cost](read-cost.md) | The cost of a read after the rewrite |
 | [small-file-reads](small-file-reads.md) | The start of jobs with small files |
 | [scan-failover](scan-failover.md) | Scans beside slow disks, lost hosts and repairs |
+| [scans-beside-writes](scans-beside-writes.md) | Why writes of lower priority made scans wait |
 | [scan-waits](scan-waits.md) | Where a scan's waiting went |
 | [run-timing](run-timing.md) | When a run is loaded |
 | [scheduler-rewrite](scheduler-rewrite.md) | The scheduler's rewrite, and the simulation that guided it |
