@@ -74,6 +74,7 @@ class AgentClient:
         job = await self.submit_job(site, token, dataset_index, worker_count, has_tasks)
         while job.state is not JobState.RUNNING:
             assert not job.state.is_final, job
+            assert not job.recall_size, f"the dataset of job {job.id} is no longer cached, and its recall takes hours"
             job = await self.call(site, job_api.GetJob(str(job.id), 1.0, job.state), token)
         return job
 

@@ -63,12 +63,18 @@ def get_cache_site(dataset_index: int) -> str:
     return SITES[dataset_index // 5 % len(SITES)]
 
 
+def _compute_parity_factor(server_count: int) -> float:
+    """A site with few servers has narrow stripes, and would otherwise start overfull and evict cached datasets."""
+    [capacities, *_] = divide_servers(dict.fromkeys(map(str, range(server_count)), 10**12), {})
+    layout = build_layout(0, SITES[0], capacities)
+    return (layout.data_count + layout.parity_count) / layout.data_count
+
+
 def add_servers(state: ClusterState, scale: Scale, hosts: list[str], output_count: int = 0) -> None:
     """The servers are 93% full, and their disk time admits exactly `site_job_count` jobs at each site."""
     cached_size = -(-scale.cached_dataset_count // len(SITES)) * FILES_PER_DATASET * MEAN_FILE_SIZE
-    capacity = int(
-        (cached_size + 2 * output_count * _MEAN_OUTPUT_SIZE / len(SITES)) * 10 / 8 / 0.93 / scale.site_server_count
-    )
+    stored_size = cached_size + 2 * output_count * _MEAN_OUTPUT_SIZE / len(SITES)
+    capacity = int(stored_size * _compute_parity_factor(scale.site_server_count) / 0.93 / scale.site_server_count)
     site_rate = (scale.site_job_count + 0.5) * WORKERS_PER_JOB * WORKER_RATE / 0.9
     for site, host in zip(SITES, hosts, strict=True):
         names = [f"emulated-{site}-{index}" for index in range(scale.site_server_count)]
