@@ -16,7 +16,7 @@ from costage.model.errors import UnavailableError
 from costage.model.records import Server
 from costage.model.state import ClusterState
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol import block, block_admin
+from costage.protocol import block, block_admin, log_archive
 from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import load_authority
 from costage.protocol.mover_api import MoverReport, RecallResult
@@ -73,7 +73,7 @@ class SiteEmulator:
         await asyncio.sleep(len(keys) / INVENTORY_RATE)
         return block_admin.InventoryPage(name, self._describe_pieces(name, keys), keys[-1] if keys else None)
 
-    async def _handle_request(self, server: Server, request: block_admin.ManagementRequest) -> object:
+    async def _handle_request(self, server: Server, request: object) -> object:
         match request:
             case block_admin.GetStatus():
                 fields = {field.name: field.type for field in msgspec.structs.fields(block_admin.ServerStatus)}
@@ -89,6 +89,10 @@ class SiteEmulator:
             case block_admin.ListInventory():
                 return await self._list_inventory(server.name, request.after_key)
             case block_admin.ListTombstones():
+                return []
+            case log_archive.ListArchiveLogs():
+                return log_archive.ArchiveListing([], False, len(self._rows), 0)
+            case log_archive.ListArchiveNames():
                 return []
             case block_admin.DescribePieces():
                 return self._describe_pieces(server.name, request.keys)
@@ -112,7 +116,7 @@ class SiteEmulator:
                 writer.write(block.REPLY_HEADER.pack(0, len(metadata), request_id, 0, 0, server.rate) + metadata)
 
         async def answer_request(request_id: int, body: bytes) -> None:
-            request = msgspec.msgpack.decode(body, type=block_admin.ManagementRequest)
+            request = msgspec.msgpack.decode(body, type=block_admin.ManagementRequest | log_archive.ArchiveRequest)
             is_poll = isinstance(request, block_admin.GetStatus)
             send_reply(
                 request_id, status if is_poll else msgspec.msgpack.encode(await self._handle_request(server, request))

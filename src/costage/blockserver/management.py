@@ -11,6 +11,7 @@ import msgspec
 from costage.blockserver.copier import Copier
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.labels import LabelStore
+from costage.blockserver.disk.log_archive import ArchiveStore
 from costage.blockserver.network.dispatcher import MIN_SEND_SIZE, Dispatcher
 from costage.blockserver.network.scheduler import RESERVED_FACTOR
 from costage.model.errors import ProtocolError, SupersededError
@@ -26,11 +27,12 @@ from costage.protocol.block_admin import (
     ServerStatus,
 )
 from costage.protocol.conditions import ChangeTracker, Condition, Revision
+from costage.protocol.log_archive import ArchiveRequest
 
 _MAX_TOMBSTONE_COUNT = 20_000
 _logger = logging.getLogger(__name__)
-_decoder: msgspec.msgpack.Decoder[block_admin.ManagementRequest] = msgspec.msgpack.Decoder(
-    block_admin.ManagementRequest
+_decoder: msgspec.msgpack.Decoder[block_admin.ManagementRequest | ArchiveRequest] = msgspec.msgpack.Decoder(
+    block_admin.ManagementRequest | ArchiveRequest
 )
 
 
@@ -39,6 +41,8 @@ class Manager:
         self._disk = disk
         self._store = disk.store
         self._labels = LabelStore(disk.store.directory)
+        self._archive = ArchiveStore(disk.store.directory)
+        self._archive_lock = asyncio.Lock()
         self._dispatcher = dispatcher
         self._site_share = site_share
         self._copier = copier
@@ -50,7 +54,11 @@ class Manager:
             request = _decoder.decode(body)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise ProtocolError(f"malformed management request: {error}") from None
-        return msgspec.msgpack.encode(await self._execute_request(request))
+        if not isinstance(request, ArchiveRequest):
+            return msgspec.msgpack.encode(await self._execute_request(request))
+        async with self._archive_lock:  # On a hung disk, the requests must not occupy every thread.
+            reply = await self._disk.run(self._archive.handle_request, request, len(self._store.inventory))
+        return msgspec.msgpack.encode(reply)
 
     async def _execute_request(self, request: block_admin.ManagementRequest) -> object:
         match request:

@@ -78,6 +78,7 @@ class BrokerContext:
         self.sent_sequence = 0
         """That of the latest delta whose commit has started."""
         self.record_output_deletion: Callable[[Output, str], None] = lambda output, cause: None
+        self.get_archived_sequence: Callable[[], int] = lambda: self.state.sequence
         self.is_tick_overdue: Callable[[], bool] = lambda: False
         """Whether the present tick has used up its CPU time. A simulation has no such clock, and counts work only."""
         self.is_read_only = False

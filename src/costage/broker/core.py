@@ -183,7 +183,8 @@ class BrokerCore:
             if server.observed_rate
         }
         state = self.context.state
-        return AgentReply(state.epoch, state.sequence, probe_servers, deputy_sites, observed_rates)
+        archived_sequence = self.context.get_archived_sequence()
+        return AgentReply(state.epoch, state.sequence, probe_servers, deputy_sites, observed_rates, archived_sequence)
 
     def _set_user_policy(self, now: float, identity: Identity, request: SetUserPolicy) -> None:
         identity.require_admin()

@@ -70,6 +70,8 @@ class CoreRunner:
         self.follower = follower
         self.get_time = get_time
         self.wait_for_labels: Callable[[BrokerRequest[Any]], Awaitable[None]] = lambda request: asyncio.sleep(0)
+        self.wait_for_archive: Callable[[BrokerRequest[Any], Any], Awaitable[None]] = lambda *_: asyncio.sleep(0)
+        """Receives each request and its reply after the commit."""
         self._writer = writer
         self._audit_log = AuditLog(core.context)
         self._gate = RequestGate()
@@ -144,7 +146,7 @@ class CoreRunner:
                 raise
             if not (time.monotonic() < deadline and (event := self._find_poll_event(request, reply))):
                 await self.wait_for_commit()
-                await self.wait_for_labels(request)
+                await asyncio.gather(self.wait_for_labels(request), self.wait_for_archive(request, reply))
                 return reply
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(deadline - time.monotonic()):

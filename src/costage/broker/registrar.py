@@ -120,4 +120,5 @@ async def commit_segments(runner: CoreRunner, identity: Identity, request: Commi
     if removed_ids:
         runner.core.catalog_changes.require_confirmations(segments[-1].segment_id)
     await runner.wait_for_commit()
+    await runner.wait_for_archive(request, None)
     return runner.follower.state.sequence

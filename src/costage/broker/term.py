@@ -14,6 +14,7 @@ from costage.broker.election import Election
 from costage.broker.environments import EnvironmentCollector
 from costage.broker.heartbeats import HeartbeatSender
 from costage.broker.indexes import StateIndexes
+from costage.broker.log_archiver import LogArchiver
 from costage.broker.recovery.labels import LabelWriter
 from costage.broker.recovery.search import connect_block_servers, finish_recoveries
 from costage.broker.tape.clock import LeaderClock, extend_recall_windows
@@ -23,6 +24,7 @@ from costage.model.state import Change
 from costage.protocol.capabilities import load_cluster_keys
 from costage.store.etcd import connect_etcd
 from costage.store.follower import StateFollower
+from costage.store.log_archive import client
 from costage.store.log_writer import LogWriter
 
 _logger = logging.getLogger(__name__)
@@ -59,13 +61,21 @@ class Term:
 
     async def run(self) -> None:
         """Return when a standby has asked for the leadership and every change is committed."""
+        with client.connect_block_servers(self._config, self._follower.process.site) as self._pool:
+            await self._run_tasks()
+
+    async def _run_tasks(self) -> None:
         async with self._tasks:
             background_tasks = [self._tasks.create_task(self._send_heartbeats())]
             background_tasks.append(self._tasks.create_task(self._writer.maintain_commit_lease()))
             await self._recover_lost_deltas()
             self._clock_offset = max(time.time(), self._follower.state.time) - time.monotonic()
+            self._log_archiver = LogArchiver(
+                self._follower, self._writer, self._pool, self._content_key, self._get_time
+            )
             await self._extend_recall_windows()
             await self._commit_changes([], self._get_time())
+            background_tasks.append(self._tasks.create_task(self._log_archiver.run_forever()))
             background_tasks.append(self._tasks.create_task(self._election.keep_etcd_leader_local()))
             while self.successor is None:
                 await self._run_core()
@@ -141,6 +151,8 @@ class Term:
                 self._signing_keys,
             )
             self.runner = CoreRunner(core, follower, self._writer, self._get_time)
+            self.runner.wait_for_archive = self._log_archiver.wait_for_archive
+            core.context.get_archived_sequence = self._log_archiver.get_archived_sequence
             label_writer = LabelWriter(self.runner, pool)
             self.runner.wait_for_labels = label_writer.wait_for_labels
             follower.handle_commit()

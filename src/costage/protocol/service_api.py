@@ -88,6 +88,8 @@ class AgentReply(msgspec.Struct, frozen=True):
     """The sites whose block servers this agent is to manage, because their own agent is silent."""
     observed_rates: dict[str, float] = msgspec.field(default_factory=dict)
     """The rates of the other sites' slow servers."""
+    archived_sequence: int = 0
+    """The latest delta that the log archive has at two sites."""
 
 
 class AgentReport(ChangeRequest[AgentReply], frozen=True):

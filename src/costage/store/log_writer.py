@@ -106,6 +106,8 @@ class LogWriter:
         """Its id, and when it expires."""
         self.entry_listener: Callable[[Mapping[bytes, bytes], int], None] = lambda entries, revision: None
         """Called with the committed changes of keys outside the log."""
+        self.delta_listener: Callable[[Position, Position, bytes, list[Change]], None] = lambda *arguments: None
+        """Called after each commit with the previous and the new head, the entry and its changes."""
 
     def has_lease(self) -> bool:
         return time.monotonic() < self.lease_deadline
@@ -246,9 +248,10 @@ class LogWriter:
                 revision = await self._put_head(position, conditions, writes, deadline)
         except TimeoutError:
             raise self._end_term(f"delta {delta.sequence} did not commit before its requests expired") from None
-        self.head = position
+        previous, self.head = self.head, position
         self._logged.advance_position(delta, data)
         self.entry_listener(entries, revision)
+        self.delta_listener(previous, position, data, changes)
 
     async def _put_head(
         self, position: Position, conditions: Sequence[Operation], writes: Sequence[Operation], deadline: float

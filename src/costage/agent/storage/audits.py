@@ -111,9 +111,9 @@ class Auditor:
             state, generation = self._index.state, piece.key.generation
             may_be_needed = generation in state.restripes or (state.may_await_restore and not piece.record)
             if state.is_generation_settled(generation) and not may_be_needed:
-                self._deleter.delete_piece(name, piece.key)
+                self._deleter.delete_piece(name, piece)
         elif replica.state is ReplicaState.DELETING:
-            self._deleter.delete_piece(name, piece.key)
+            self._deleter.delete_piece(name, piece)
         elif (numbers := self._list_expected_blocks(audit, replica)) is None or {*piece.block_numbers} - {*numbers}:
             self._inspector.surplus.add_holder(replica.file_id, name)
         elif replica.state is ReplicaState.SEALED and len(piece.block_numbers) == len(numbers):

@@ -6,13 +6,14 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 
+from costage.agent.storage.archive_gate import ArchiveGate
 from costage.agent.storage.calls import CallTable
 from costage.agent.storage.replica_index import get_piece_key
 from costage.agent.storage.servers import ServerPoller
 from costage.model.errors import CostageError
 from costage.model.records import Replica
 from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, DeletePieces
+from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, DeletePieces, PieceInfo
 from costage.protocol.service_api import ReplicaKey
 
 RETRY_DELAY = 1.0
@@ -25,7 +26,8 @@ class Deleter:
     and such a server is not reconciled, and so gets no new pieces, until it has confirmed them.
     """
 
-    def __init__(self, calls: CallTable, poller: ServerPoller) -> None:
+    def __init__(self, calls: CallTable, poller: ServerPoller, gate: ArchiveGate) -> None:
+        self._gate = gate
         self.deleted: dict[ReplicaKey, None] = {}
         self.deferred_keys: set[PieceKey] = set()
         """Of the tombstoned replicas that readers may still have open."""
@@ -36,10 +38,14 @@ class Deleter:
         self._unconfirmed: dict[PieceKey, tuple[ReplicaKey, set[str]]] = {}
 
     def delete_replica(self, replica: Replica, server_names: Iterable[str]) -> None:
+        delete = functools.partial(self._queue_replica, replica, list(server_names))
+        self._gate.hold_deletion(get_piece_key(replica), "", delete) if replica.is_durable else delete()
+
+    def _queue_replica(self, replica: Replica, server_names: Iterable[str]) -> None:
         key, reachable_names = get_piece_key(replica), set()
         self.deferred_keys.discard(key)
         for name in server_names:
-            self.delete_piece(name, key)
+            self._queue_piece(name, key)
             if self._poller.find_reachable(name):
                 reachable_names.add(name)
         self._unconfirmed[key] = ReplicaKey(replica.file_id, replica.generation), reachable_names
@@ -48,8 +54,13 @@ class Deleter:
     def forget_replica(self, replica: Replica) -> None:
         self.deferred_keys.discard(get_piece_key(replica))
         self._unconfirmed.pop(get_piece_key(replica), None)
+        self._gate.cancel_deletion(get_piece_key(replica), "")
 
-    def delete_piece(self, server_name: str, key: PieceKey) -> None:
+    def delete_piece(self, server_name: str, piece: PieceInfo) -> None:
+        delete = functools.partial(self._queue_piece, server_name, piece.key)
+        self._gate.hold_deletion(piece.key, server_name, delete) if piece.record else delete()
+
+    def _queue_piece(self, server_name: str, key: PieceKey) -> None:
         if key not in self.deferred_keys:
             self._queues[server_name][key] = None
 

@@ -40,6 +40,7 @@ class MultiSiteReconciler(StorageReconciler):
     def handle_broker_reply(self, requested_at: float, reply: AgentReply) -> None:
         """`reply` answers the report that was sent at `requested_at`."""
         self.handle_broker_sequence(requested_at, reply.sequence)
+        self.archive_gate.handle_archived_position(reply.epoch, reply.archived_sequence)
         self._remote_rates, self._remote_rates_at = reply.observed_rates, requested_at
         for site in [site for site in self._deputies if site not in reply.deputy_sites]:
             self._final_commands += self._deputies.pop(site).close()
@@ -49,6 +50,7 @@ class MultiSiteReconciler(StorageReconciler):
                 self._deputies[site].defer_deletion = self.defer_deletion
                 self._deputies[site].handle_synchronized()
             self._deputies[site].handle_broker_sequence(requested_at, reply.sequence)
+            self._deputies[site].archive_gate.handle_archived_position(reply.epoch, reply.archived_sequence)
 
     def get_observed_rates(self) -> dict[str, float]:
         return self._remote_rates | super().get_observed_rates()

@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable
 from typing import Any
 
+from costage.agent.storage.archive_gate import ArchiveGate
 from costage.agent.storage.audits import SCAN_BATCH_SIZE, Auditor
 from costage.agent.storage.calls import CallTable, CancelCall, StartCall
 from costage.agent.storage.copies import CopyScheduler
@@ -51,7 +52,8 @@ class StorageReconciler:
         self._calls = calls = CallTable()
         self._servers = ServerIndex(state)
         self._poller = poller = ServerPoller(site, state, calls, self._handle_poll)
-        self._deleter = Deleter(calls, poller)
+        self.archive_gate = ArchiveGate(index)
+        self._deleter = Deleter(calls, poller, self.archive_gate)
         self._inspector = Inspector(index, calls, poller, self._servers, self._handle_inspection)
         self._auditor = Auditor(index, calls, self._inspector, self._deleter, config.upload_timeout)
         self.links = LinkController(config, site, state, calls, poller)

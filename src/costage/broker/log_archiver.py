@@ -1,0 +1,248 @@
+"""The asyncio shell of the `ArchivePlanner`: sends each committed delta to the block servers, and holds replies."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+from costage.model.errors import CostageError, NotLeaderError, UnavailableError
+from costage.model.jobs import Job
+from costage.model.records import Recall
+from costage.model.segments import CatalogSegment
+from costage.model.state import Change, Delta
+from costage.protocol import admin_api, job_api, upload_api, user_api
+from costage.protocol.log_archive import Fence
+from costage.protocol.mover_api import MoverReport
+from costage.protocol.rpc_base import BrokerRequest, ChangeRequest
+from costage.protocol.service_api import AgentReport
+from costage.protocol.stage_api import StageFiles
+from costage.protocol.store_api import CommitSegments, Position
+from costage.protocol.tape_api import RetryRecalls
+from costage.store import log
+from costage.store.codec import decode_value
+from costage.store.environments import ENVIRONMENT_PREFIX, get_environment_key, scan_environments
+from costage.store.etcd import DEFAULT_TIMEOUT, CompactedError
+from costage.store.follower import StateFollower
+from costage.store.log_archive import planner
+from costage.store.log_archive.client import ArchiveClient
+from costage.store.log_archive.copies import CopyWriter, Snapshot, list_segment_ids
+from costage.store.log_archive.format import ArchiveCodec, get_history_id
+from costage.store.log_archive.planner import ArchivePlanner, CommittedDelta
+from costage.store.log_writer import LogWriter
+from costage.transfer.pool import ConnectionPool
+
+_REPLY_TIMEOUT = 2.0
+"""After this time the sender receives the cause of the delay, and repeats its request."""
+_PRELOADED_DELTA_COUNT = 300
+"""More than a leader commits in `SYNC_INTERVAL`, so that its successor continues the copies."""
+_UNARCHIVED_REQUESTS = (
+    *(AgentReport, MoverReport, StageFiles, admin_api.ContinueDrain),
+    *(upload_api.ReserveUpload, upload_api.AbortUpload),
+)
+"""Their replies promise nothing that a recovery must keep, and recalls and reads wait for some of them."""
+_JOB_AND_SETTING_REQUESTS = (
+    *(job_api.SubmitJob, job_api.JobChangeRequest, job_api.CancelJobs, RetryRecalls, CommitSegments),
+    *(admin_api.SetBan, admin_api.SetDraining, admin_api.SetMaintenance, admin_api.SetUserPolicy),
+    *(user_api.RegisterDataset, user_api.SetShare),
+)
+"""These are also acknowledged while the servers of only one site answer, or of none. A change of names is not."""
+
+_logger = logging.getLogger(__name__)
+
+
+def _needs_archive(request: BrokerRequest[Any]) -> bool:
+    is_staged = isinstance(request, upload_api.CommitUpload) and request.spec.is_staged
+    return isinstance(request, ChangeRequest) and not (is_staged or isinstance(request, _UNARCHIVED_REQUESTS))
+
+
+def _list_new_segment_ids(changes: Sequence[Change]) -> list[str]:
+    return [change.segment_id for change in changes if type(change) is CatalogSegment]
+
+
+class LogArchiver:
+    """Serves one term. It archives only what etcd has committed, so every copy is a prefix of etcd's log."""
+
+    def __init__(
+        self,
+        follower: StateFollower,
+        writer: LogWriter,
+        pool: ConnectionPool,
+        content_key: bytes,
+        get_time: Callable[[], float],
+    ) -> None:
+        self._follower = follower
+        self._state = state = follower.state
+        self._pool = pool
+        self._get_time = get_time
+        self._copies = CopyWriter(
+            ArchiveCodec(content_key),
+            get_history_id(state),
+            follower.segments.ensure_segment,
+            keeps_other_histories=lambda: bool(state.recoveries),
+        )
+        self._planner: ArchivePlanner | None = None
+        self._early_deltas: list[CommittedDelta] = []
+        self._environments: dict[bytes, bytes] = {}
+        self._head = Position()
+        self._requested_sequence = 0
+        self._serial_numbers = itertools.count(1)
+        self._fences: dict[str, Fence] = {}
+        self._failing_names: set[str] = set()
+        self._snapshot_task: asyncio.Task[Snapshot] | None = None
+        self._has_work, self._has_progress = asyncio.Event(), asyncio.Event()
+        self._is_stopped = False
+        writer.entry_listener, writer.delta_listener = self._add_entries, self._add_delta
+
+    def get_archived_sequence(self) -> int:
+        return self._planner.archived_sequence if self._planner else 0
+
+    def _add_entries(self, entries: Mapping[bytes, bytes], revision: int) -> None:
+        """Archive environments with the next delta. A recovered cluster deletes those that no job needs."""
+        self._follower.environments.save_entries(entries, revision)
+        self._environments |= {
+            key: each for key, each in entries.items() if each and key.startswith(ENVIRONMENT_PREFIX)
+        }
+
+    def _add_delta(self, previous: Position, position: Position, data: bytes, changes: Sequence[Change]) -> None:
+        segment_ids, self._head = _list_new_segment_ids(changes), position
+        delta = CommittedDelta(previous.digest, position, data, self._environments, segment_ids, self._get_time())
+        self._environments = {}
+        (self._planner.add_delta if self._planner else self._early_deltas.append)(delta)
+        # Nobody waits for this, but a recovery that lacked the recall would repeat it.
+        if any(type(change) is Recall and change.mover for change in changes):
+            self._request_sync()
+
+    def _request_sync(self) -> int:
+        self._requested_sequence = self._head.sequence
+        self._has_work.set()
+        return self._requested_sequence
+
+    async def wait_for_archive(self, request: BrokerRequest[Any], reply: Any) -> None:
+        """Return once a recovery would find what the committed `request` has changed, or raise UnavailableError."""
+        if _needs_archive(request):
+            await self._wait_for_head(needs_two_sites=not isinstance(request, _JOB_AND_SETTING_REQUESTS))
+        elif isinstance(request, job_api.GetJob) and reply.state.is_final:
+            # The end of a job acknowledges its result, but a slow disk must not make `status` fail.
+            with contextlib.suppress(UnavailableError):
+                await self._wait_for_head(needs_two_sites=False)
+
+    async def _wait_for_head(self, *, needs_two_sites: bool) -> None:
+        sequence = self._request_sync()
+        try:
+            async with asyncio.timeout(_REPLY_TIMEOUT):
+                while not (plan := self._planner) or sequence > (
+                    plan.archived_sequence if needs_two_sites else plan.stored_sequence
+                ):
+                    if self._is_stopped:
+                        raise NotLeaderError("the broker lost its leadership before it could archive the change")
+                    await self._has_progress.wait()
+        except TimeoutError:
+            sites = ", ".join(self._planner.list_lagging_sites(sequence)) if self._planner else "all sites"
+            raise UnavailableError(
+                f"the change has taken effect, but is not yet durable: the block servers of {sites} have not stored it"
+            ) from None
+
+    async def run_forever(self) -> None:
+        """Call this after the term's first commit."""
+        try:
+            deltas = await self._read_earlier_deltas() + self._early_deltas
+            self._planner = plan = ArchivePlanner(self._get_time(), self._state.servers, deltas)
+            self._early_deltas = []
+            async with asyncio.TaskGroup() as tasks:
+                while True:
+                    self._has_work.clear()
+                    sequences, now = (plan.archived_sequence, plan.stored_sequence), self._get_time()
+                    plan.request_sync(now, self._requested_sequence)
+                    for command in plan.take_commands(now):
+                        tasks.create_task(self._run_command(plan, command))
+                    if sequences != (plan.archived_sequence, plan.stored_sequence):
+                        self._notify_waiters()
+                    timer = asyncio.get_running_loop().call_later(plan.get_wakeup_time() - now, self._has_work.set)
+                    await self._has_work.wait()
+                    timer.cancel()
+        finally:
+            self._is_stopped = True
+            self._notify_waiters()
+            if self._snapshot_task:
+                self._snapshot_task.cancel()
+
+    def _notify_waiters(self) -> None:
+        self._has_progress.set()
+        self._has_progress.clear()
+
+    async def _read_earlier_deltas(self) -> list[CommittedDelta]:
+        """Return the latest deltas of earlier terms. Without them, each copy is written anew."""
+        etcd, first = self._follower.etcd, self._early_deltas[0].position
+        try:
+            status = await log.read_log_status(etcd, DEFAULT_TIMEOUT)
+            values = await log.read_entries(etcd, status, max(0, first.sequence - _PRELOADED_DELTA_COUNT))
+            entries: list[log.LogEntry] = await asyncio.to_thread(
+                lambda: [decode_value(data, log.LogEntry) for data in values]
+            )
+            keys = [key for entry in entries for key in _list_environment_keys(entry.delta)]
+            stored = await etcd.scan(min(keys), max(keys) + b"\0", status.revision) if keys else []
+        except CostageError as error:
+            _logger.warning("cannot read the deltas of earlier terms: %s", error)
+            return []
+        environments, deltas = {each.key: each.value for each in stored}, []
+        for data, entry in zip(values, entries, strict=True):
+            if (delta := entry.delta).sequence < first.sequence:
+                own = {key: environments[key] for key in _list_environment_keys(delta) if key in environments}
+                position, segment_ids = log.compute_position(delta, data), _list_new_segment_ids(delta.changes)
+                deltas.append(CommittedDelta(entry.previous_digest, position, data, own, segment_ids))
+        return deltas
+
+    async def _run_command(self, plan: ArchivePlanner, command: planner.Command) -> None:
+        name, log_file, has_files = command.server.name, None, True
+        if isinstance(command, planner.InspectCopy):
+            self._fences[name] = Fence(self._head.epoch, next(self._serial_numbers))
+        client = ArchiveClient(self._pool, command.server, self._fences[name])
+        client.call_listener = lambda is_running: plan.handle_call(self._get_time(), name, is_running=is_running)
+        try:
+            match command:
+                case planner.InspectCopy():
+                    log_file, has_files = await self._copies.inspect_copy(client)
+                case planner.RewriteCopy():
+                    log_file = await self._copies.rewrite_copy(client, await self._get_snapshot())
+                    _logger.info("archived the state at delta %d on %s", self._head.sequence, name)
+                    self._failing_names.discard(name)
+                case planner.ExtendCopy():
+                    log_file = await self._copies.extend_copy(client, command.log, command.deltas)
+                    self._failing_names.discard(name)
+                case planner.EraseCopy():
+                    await self._copies.erase_copy(client)
+                    has_files = False
+        except CostageError as error:
+            if name not in self._failing_names and not isinstance(command, planner.InspectCopy):
+                _logger.warning("cannot archive the log on %s: %s", name, error)
+                self._failing_names.add(name)
+            plan.handle_failure(self._get_time(), name)
+        else:
+            plan.handle_success(self._get_time(), name, log_file, has_files=has_files)
+        self._has_work.set()
+
+    async def _get_snapshot(self) -> Snapshot:
+        """Concurrent commands share one read."""
+        task = self._snapshot_task = self._snapshot_task or asyncio.create_task(self._read_snapshot())
+        return await asyncio.shield(task)
+
+    async def _read_snapshot(self) -> Snapshot:
+        """The state in memory has uncommitted changes, and its pages would have to be encoded."""
+        etcd = self._follower.etcd
+        try:
+            while True:
+                # A failure of etcd says nothing about the servers.
+                with contextlib.suppress(UnavailableError, CompactedError):
+                    status = await log.read_log_status(etcd, DEFAULT_TIMEOUT)
+                    environments = await scan_environments(etcd, status.revision)
+                    image = await log.read_image(etcd, status)
+                    segment_ids = await asyncio.to_thread(list_segment_ids, image)
+                    return Snapshot(status.head, image, environments, segment_ids, self._get_time())
+        finally:
+            self._snapshot_task = None
+
+
+def _list_environment_keys(delta: Delta) -> list[bytes]:
+    return [get_environment_key(change) for change in delta.changes if type(change) is Job and change.has_environment]
