@@ -76,7 +76,7 @@ async def deliver_transaction_after_lookup(config, directory):
             arguments = await transactions.get()
             await force_etcd_election(config, etcd)
             await writer.renew_lease(1)
-            await follower.synchronize(30, with_outputs=False)
+            await follower.synchronize(30)
             with pytest.raises(CostageError, match="lease not found"):
                 await transact(*arguments)
             transactions.task_done()
@@ -91,7 +91,7 @@ async def commit_oversized_delta(config, directory):
         writer, logged = await claim_leadership(config, etcd)
         logged.state.apply(dataset := Dataset("oversized", "demo", (os.urandom(30_000).hex(),)))
         await writer.commit_changes([dataset], time.time())
-        await follower.synchronize(30, with_outputs=False)
+        await follower.synchronize(30)
         assert follower.state.datasets["oversized"] == dataset
         for expected_count in (4, 0):
             await writer.write_checkpoint(*writer.prepare_checkpoint())

@@ -20,6 +20,7 @@ from costage.store.etcd import connect_etcd
 from costage.store.log import Image
 from costage.store.segment_store import compute_segment_id
 from costage.testbed import ArchiveFile, wait_until
+from tests.control_loss import restore_without_archive
 from tests.programs import INTERFACE_TOPOLOGY
 
 PASSWORD = "password-0f6c1d7e"
@@ -97,8 +98,9 @@ def test_environment_survives_a_restore_for_a_retry_and_is_deleted_at_completion
     assert list_leaking_files(testbed) == []
     assert not any(map(contains_password, [(tmp_path / "backup.zip").read_bytes(), *read_etcd(testbed).values()]))
     (tmp_path / "fixed").touch()
-    for preparation in ("status secret", "admin restore --force backup.zip"):
-        run_costage(preparation)
+    for has_backup in (False, True):
+        if has_backup:
+            restore_without_archive(testbed, tmp_path / "backup.zip")
         assert count_stored_environments(testbed) == 1
         run_costage("retry secret")
         run_costage("wait secret")
@@ -158,7 +160,7 @@ def test_environments_of_format_1_leave_every_disk_but_still_serve_retries(testb
     run_costage("admin backup old.zip")
     convert_to_format_1(tmp_path / "old.zip", ("/bin/sh", "-c", "echo ${#PASSWORD}"))
     assert contains_password((tmp_path / "old.zip").read_bytes())
-    run_costage("admin restore --force old.zip")
+    restore_without_archive(testbed, tmp_path / "old.zip")
     wait_until(lambda: not list_leaking_files(testbed) and not any(map(contains_password, read_etcd(testbed).values())))
     run_costage("admin backup new.zip")
     assert not contains_password((tmp_path / "new.zip").read_bytes())

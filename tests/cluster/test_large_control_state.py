@@ -4,7 +4,7 @@ import asyncio
 import os
 import random
 import time
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 from costage.model.records import Dataset, RecallCompletion, Replica, ReplicaRemoval, ReplicaState
 from costage.store import log, pages
@@ -14,6 +14,7 @@ from costage.store.log_writer import LogWriter
 from costage.store.peers import connect_peers
 from costage.store.segment_store import SegmentStore
 from costage.testbed import Server, Site, Tape, Topology
+from tests.control_loss import recover_from_archive
 
 
 async def commit_datasets(config, sizes, should_checkpoint):
@@ -69,7 +70,8 @@ async def commit_file_changes(config, directory):
 async def count_restored_file_pages(config, path):
     pages.MAX_ETCD_FILE_PAGE_COUNT, pages.PAGES_PER_GROUP = 6, 4
     await create_backup(config, path, Mock())
-    await restore_backup(config, path, Mock(), may_replace=True)
+    with patch("costage.store.backup.includes_state", return_value=False):
+        await restore_backup(config, path, Mock(), may_replace=True)
     async with connect_etcd(config, "east") as etcd:
         image = await log.read_image(etcd, await log.read_log_status(etcd, 30))
     return sum(name.startswith("File/") for name in image.pages)
@@ -103,5 +105,7 @@ def test_large_deltas_and_pages_are_loaded(start_testbed, tmp_path):
         testbed.run_function("east", lambda: asyncio.run(asyncio.wait_for(fetch_broker_files(config), 60)))
         == expected_files
     )
-    script = "echo saved | costage put - /outputs/demo/file && costage cat /outputs/demo/file"
-    assert testbed.run_command("east", ["sh", "-c", script], check=True, timeout=120).stdout == "saved\n"
+    testbed.run_command("east", ["costage", "put", "-", "/outputs/demo/file"], input="saved", check=True, timeout=120)
+    recover_from_archive(testbed)
+    assert testbed.run_function("east", lambda: asyncio.run(fetch_broker_files(config))) == expected_files
+    assert testbed.run_command("east", ["costage", "cat", "/outputs/demo/file"], timeout=120).stdout == "saved"

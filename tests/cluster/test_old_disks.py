@@ -200,3 +200,25 @@ def test_operator_confirms_a_disk_when_a_member_never_returns(testbed):
     result = testbed.run_command("east", ["costage", "admin", "confirm-disk", "etcd-east"])
     assert result.returncode == 0, result.stderr
     wait_for_etcd_member(testbed, "east")
+
+
+def test_output_survives_the_loss_of_one_site_and_the_reversion_of_another(start_testbed):
+    sites = tuple(Site(name, servers=(Server(),)) for name in ("archive", "east", "west"))
+    testbed = start_testbed(Topology(sites=sites, tape=Tape(drives=1)))
+    faults, roles, path = testbed.faults, ("etcd", "agent", "broker"), "/outputs/demo/result"
+    command = psutil.Process(testbed.get_process("etcd-west").pid).cmdline()
+    for role in roles:
+        faults.snapshot_disk(f"{role}-west")
+    faults.partition_network("east")
+    testbed.run_command("west", ["costage", "put", "-", path], input="1", check=True, timeout=90)
+    for role in roles:
+        faults.kill_process(f"{role}-archive")
+        faults.roll_back_disk(f"{role}-west")
+    # A member that is reverted with its memory runs no launcher.
+    with testbed.start_command("etcd-west", command) as member:
+        try:
+            faults.restart_process("agent-west")
+            faults.heal_network()
+            assert testbed.run_command("east", ["costage", "cat", path], timeout=90, check=True).stdout == "1"
+        finally:
+            member.kill()

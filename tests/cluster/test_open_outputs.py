@@ -9,6 +9,7 @@ import pytest
 import costage
 from costage.testbed import wait_until
 from costage.testbed.interfaces import run_mount
+from tests.control_loss import recover_from_archive
 from tests.programs import INTERFACE_TOPOLOGY, require_programs
 
 CONTENT = random.Random(0).randbytes(3_000_000)
@@ -27,8 +28,8 @@ def save_file(path, data):
     return costage.Client().stat(path).content_id
 
 
-def list_pieces(directory, content_id, kind="pieces"):
-    return list(directory.glob(f"data/server-*/{kind}/{content_id:016x}*"))
+def list_pieces(directory, content_id):
+    return list(directory.glob(f"data/server-*/pieces/{content_id:016x}*"))
 
 
 @require_programs("fusermount3")
@@ -37,7 +38,8 @@ def test_open_output_survives_changes_of_its_name(testbed, tmp_path):
 
     def read_after_changes():
         client, paths = costage.Client(), [f"/outputs/demo/{name}" for name in ("replaced", "removed", "renamed")]
-        content_ids = [save_file(path, CONTENT) for path in paths]
+        for path in paths:
+            save_file(path, CONTENT)
         files = [costage.open(path, timeout=30) for path in paths]
         descriptors = [os.open(f"{mount_point}{path}", os.O_RDONLY) for path in paths]
         unopened_id = save_file("/outputs/demo/unopened", CONTENT)
@@ -47,8 +49,6 @@ def test_open_output_survives_changes_of_its_name(testbed, tmp_path):
         client.rename_output(paths[2], "/outputs/demo/target")
         client.remove_output("/outputs/demo/unopened")
         wait_until(lambda: not list_pieces(directory, unopened_id))
-        # A restore of the control state needs the tombstones, to tell that these versions are obsolete.
-        wait_until(lambda: all(list_pieces(directory, each, "deleted") for each in content_ids[:2]))
         if not (child_id := os.fork()):
             try:
                 os._exit(files[0].read() != CONTENT)
@@ -101,11 +101,8 @@ def test_replaced_open_output_is_repaired_and_survives_a_restore(testbed, tmp_pa
             assert file.read() == CONTENT
         wait_until(lambda: not list_pieces(directory, content_id), timeout=60)
 
-    testbed.run_command("east", ["costage", "admin", "backup", tmp_path / "backup"], user="admin", check=True)
     reader = testbed.start_function("east", read_after_losses)
     wait_until((tmp_path / "replaced").exists, timeout=60)
-    testbed.run_command(
-        "east", ["costage", "admin", "restore", "--force", tmp_path / "backup"], user="admin", check=True
-    )
+    recover_from_archive(testbed)
     (tmp_path / "restored").touch()
     reader.wait_for_result()

@@ -6,6 +6,7 @@ import pytest
 
 import costage
 from costage.testbed import wait_until
+from tests.control_loss import recover_from_archive
 from tests.known_bugs.conftest import topology  # noqa: F401
 from tests.known_bugs.support import (
     TIMEOUT,
@@ -139,6 +140,8 @@ def test_retry_after_a_restore_does_not_repeat_an_append(testbed, tmp_path, subm
     run_costage(testbed, "admin", "backup", tmp_path / "backup.zip", user="admin")
     (tmp_path / "resumed").touch()
     assert wait_for_job(testbed, job_id).state == "completed"
+    recover_from_archive(testbed)
     run_costage(testbed, "admin", "restore", "--force", tmp_path / "backup.zip", user="admin")
-    check_refused_retry(testbed, job_id)
+    result = testbed.run_command("east", ["costage", "retry", str(job_id)], timeout=TIMEOUT)
+    assert result.returncode and "completed" in result.stderr, result.stderr
     assert read_output(testbed, f"{directory}/rows") in [(b"01", True), (b"10", True)]

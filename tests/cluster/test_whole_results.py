@@ -13,6 +13,7 @@ import pytest
 import costage
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.interfaces import run_mount
+from tests.control_loss import recover_from_archive, restore_without_archive
 from tests.programs import require_programs
 
 pytestmark = require_programs("fusermount3")
@@ -485,11 +486,7 @@ def test_retry_after_a_restore_counts_each_task_once(testbed, tmp_path, is_runni
     job_id = testbed.run_function("east", start_job)
     run_admin_command(testbed, "backup", tmp_path / "backup")
     testbed.run_function("east", finish_job)
-    # The job directories would tell the agent that the attempt has run already.
-    for action in (testbed.faults.kill_process, testbed.faults.erase_disk, testbed.faults.restart_process):
-        action("agent-east")
-    testbed.wait_until_ready()
-    run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+    restore_without_archive(testbed, tmp_path / "backup")
     testbed.run_function("east", finish_job)
 
 
@@ -501,7 +498,7 @@ def test_second_restore_of_one_backup_mixes_no_two_jobs(testbed, tmp_path):
 
     run_admin_command(testbed, "backup", tmp_path / "backup")
     for name in ("first", "second"):
-        run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
+        restore_without_archive(testbed, tmp_path / "backup")
         testbed.run_function("east", run_job, name)
 
 
@@ -522,6 +519,7 @@ def test_outputs_of_a_job_that_is_newer_than_the_backup_are_a_partial_result(tes
 
     run_admin_command(testbed, "backup", tmp_path / "backup")
     job_id = testbed.run_function("east", run_job)
+    recover_from_archive(testbed)
     run_admin_command(testbed, "restore", "--force", tmp_path / "backup")
     testbed.run_function("east", check_outputs)
 

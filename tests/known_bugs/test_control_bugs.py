@@ -2,7 +2,6 @@
 
 import itertools
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -15,7 +14,7 @@ from costage.model.records import UserPolicy
 from costage.protocol.admin_api import SetUserPolicy
 from costage.protocol.upload_api import ReserveUpload, UploadSpec
 from costage.testbed import Server, Site, Tape, Topology
-from tests.known_bugs.support import check_promise, mark_known_bug, read_output
+from tests.known_bugs.support import check_promise, mark_known_bug
 from tests.unit.scheduler.conftest import FILE_SIZE, CheckedModel
 from tests.unit.scheduler.test_retained_files import SITES
 
@@ -55,29 +54,6 @@ def test_estimate_follows_the_observed_rate_of_small_recalls():
     estimated_wait = view.estimated_start - view.submitted_at
     actual_wait = model.wait_for_state(view.id, "running").started_at - view.submitted_at
     check_promise(actual_wait < 3 * estimated_wait, f"waited {actual_wait:.0f} s instead of {estimated_wait:.0f} s")
-
-
-@mark_known_bug("K2")
-def test_output_survives_the_loss_of_one_site_and_the_reversion_of_another(start_testbed):
-    sites = tuple(Site(name, servers=(Server(),)) for name in ("archive", "east", "west"))
-    testbed = start_testbed(Topology(sites=sites, tape=Tape(drives=1)))
-    faults, roles, path = testbed.faults, ("etcd", "agent", "broker"), "/outputs/demo/result"
-    command = psutil.Process(testbed.get_process("etcd-west").pid).cmdline()
-    for role in roles:
-        faults.snapshot_disk(f"{role}-west")
-    faults.partition_network("east")
-    testbed.run_command("west", ["costage", "put", "-", path], input="1", check=True, timeout=90)
-    for role in roles:
-        faults.kill_process(f"{role}-archive")
-        faults.roll_back_disk(f"{role}-west")
-    # A member that is reverted with its memory runs no launcher.
-    with testbed.start_command("etcd-west", command) as member:
-        try:
-            faults.restart_process("agent-west")
-            faults.heal_network()
-            check_promise(read_output(testbed, path) == (b"1", True), "the output is lost")
-        finally:
-            member.kill()
 
 
 @mark_known_bug("T12-6")

@@ -9,8 +9,6 @@ from costage.agent.storage.reconciler import StorageReconciler
 from costage.agent.storage.replica_index import SiteReplicaIndex
 from costage.broker.context import BrokerContext
 from costage.broker.core import BrokerCore
-from costage.broker.recovery import labels
-from costage.broker.recovery.search import PieceSearch
 from costage.broker.request_guard import RequestGuard
 from costage.broker.storage.durability import OutputRepairer
 from costage.broker.storage.space import SpaceLedger
@@ -151,11 +149,6 @@ def confirm_own_disk(original, config, own, *rest):
     return original(config, replace(own, is_confirmed=True), *rest)
 
 
-def list_server_once(original, search, server):
-    search._listed_servers.add(server.name)
-    return original(search, server)
-
-
 def hide_write_errors(original, reconciler, now, call_id, reply):
     original(reconciler, now, call_id, replace(reply, write_error=None) if isinstance(reply, ServerStatus) else reply)
 
@@ -180,8 +173,6 @@ MUTATIONS = {
     "late change": ("late_requests", wrap_method(RequestGuard, "_apply_once", execute_late_removals)),
     "late change, by an abandoned writer": ("abandoned_writer", set_result(CommitUpload, "list_subjects", [])),
     "lost commit": ("site_rollback", wrap_method(voting, "explain_unsafe_vote", confirm_own_disk)),
-    "unrestored output": ("slow_server", wrap_method(PieceSearch, "_list_server", list_server_once)),
-    "unrestored name": ("slow_server", set_result(labels, "_needs_label", False)),
     "wrong server state": ("disk_failure", wrap_method(StorageReconciler, "handle_reply", hide_write_errors)),
     # Promise 3
     "overbooked slots": ("slow_server", change_config(BrokerCore, add_slots)),

@@ -16,6 +16,7 @@ def compact_during_first_read(monkeypatch):
     for name in ("connect_etcd", "connect_peers"):
         monkeypatch.setattr(backup, name, lambda *arguments: contextlib.nullcontext())
     monkeypatch.setattr(backup, "scan_environments", AsyncMock(return_value={}))
+    monkeypatch.setattr(backup, "_wait_for_archive", AsyncMock())
     monkeypatch.setattr(log, "read_log_status", AsyncMock())
     monkeypatch.setattr(log, "read_image", AsyncMock(side_effect=[CompactedError("compacted"), b"image"]))
     monkeypatch.setattr(log, "load_image", lambda image: logged)

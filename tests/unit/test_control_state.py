@@ -7,9 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from costage.broker import archiver
-from costage.broker.recovery.layouts import find_layout, infer_holdings
-from costage.broker.recovery.names import build_output, parse_manifest
 from costage.broker.storage.space import SpaceLedger
+from costage.cli.admin._salvage import get_recovered_path
 from costage.model.errors import IntegrityError, ProtocolError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.placement import derive_request_key
@@ -37,9 +36,11 @@ from costage.store.catalog import Catalog, find_obsolete_segments
 from costage.store.codec import decode_value, encode_value
 from costage.store.disk_log import DiskLog
 from costage.store.file_columns import build_columns
+from costage.store.inferred_layouts import infer_holdings
 from costage.store.log_writer import LogWriter
 from costage.store.namespace import Namespace
 from costage.store.recovery import begin_recovery
+from costage.store.salvage import parse_manifest
 
 
 def generate_change(generator):
@@ -249,7 +250,7 @@ def test_recovery_suspends_collection_and_covers_only_the_missing_deltas():
     begin_recovery(state, epoch=2, now=2000.0)
     assert not state.is_generation_settled(8) and not state.uploads and not state.files.list_replicas(0)
     generations = [8, 9, 10**9, state.next_generation, *map(compute_provisional_generation, (900, 990, 1999, 2000))]
-    assert list(map(state.recoveries[2].covers_generation, generations)) == [False, True, True, False] * 2
+    assert list(map(state.is_generation_lost, generations)) == [False, True, True, False] * 2
 
 
 def test_manifest_of_another_owner_is_ignored():
@@ -260,16 +261,18 @@ def test_manifest_of_another_owner_is_ignored():
         assert parse_manifest(PieceInfo(key, [0], 0, record), b"key") is None
 
 
-@pytest.mark.parametrize("changes", [{"is_staged": True}, {"path": "/outputs/v/a"}])
-def test_unpublished_or_foreign_manifest_does_not_get_its_path(changes):
-    manifest = UploadManifest("/outputs/u/a", 5, "adler32:00000001", True, 0.0, "u", "upload")
-    assert build_output(7, manifest).path == manifest.path
-    output = build_output(7, replace(manifest, **changes))
-    assert (output.path, output.is_complete) == (f"/outputs/u/recovered-{7:016x}-a", "is_staged" not in changes)
+@pytest.mark.parametrize(
+    ("path", "expected_directory"),
+    [("/outputs/u/a", ""), ("/outputs/u/1/0/a", "1/0/"), ("/outputs/v/a", "outputs/v/"), (f"/{'d/' * 2040}a", "")],
+    ids=["top", "nested", "foreign", "long"],
+)
+def test_salvaged_output_stays_in_its_owners_directory(path, expected_directory):
+    manifest = UploadManifest(path, 5, "adler32:00000001", True, 0.0, "u", "upload")
+    assert get_recovered_path(7, manifest) == f"/outputs/u/recovered/{expected_directory}{7:016x}-a"
 
 
-def test_recovery_finds_blocks_in_known_and_unknown_layouts_and_skips_unfinished_replicas():
-    known, unknown = (build_layout(count, "a", dict.fromkeys("stuvw"[:count], 100)) for count in (3, 5))
+def test_recovery_finds_blocks_in_unknown_layouts_and_skips_unfinished_replicas():
+    unknown = build_layout(5, "a", dict.fromkeys("stuvw", 100))
     size = 9 * BLOCK_SIZE
 
     def place_blocks(layout, missing_servers=""):
@@ -277,10 +280,6 @@ def test_recovery_finds_blocks_in_known_and_unknown_layouts_and_skips_unfinished
             name: set(numbers) for name, numbers in layout.map_blocks(7, size).items() if name not in missing_servers
         }
 
-    assert find_layout([known], 7, size, place_blocks(known)) is known
-    assert find_layout([known], 7, size, place_blocks(known, "s")) is known
-    assert find_layout([known], 7, size, place_blocks(known, "st")) is None
-    assert find_layout([known], 7, size, place_blocks(unknown)) is None
     ((observed, _),) = infer_holdings("a", 7, size, place_blocks(unknown))
     assert [observed.get_server(7, number) for number in range(9)] == [
         unknown.get_server(7, number) for number in range(9)

@@ -13,7 +13,6 @@ from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import tag_block
 from costage.protocol.block import DiskError, PieceDeletedError, PieceKey
-from costage.protocol.block_admin import MARKER_GENERATION_BASE
 
 KEY = PieceKey(1, 1)
 
@@ -119,25 +118,17 @@ def test_transient_read_errors_lose_no_block(store, monkeypatch, method_name, fu
     assert KEY in store.inventory and store.describe_piece(KEY) == expected
 
 
-def test_tombstone_accepts_repairs_only_until_the_data_is_deleted(store):
-    store.delete_pieces([KEY], keeps_data=True)
-    write_piece(store, KEY, 2)
-    assert store.list_tombstones(None, 10) == [KEY]
-    for keeps_data in (False, True):
-        store.delete_pieces([KEY], keeps_data)
-        with pytest.raises(PieceDeletedError):
-            write_piece(store, KEY)
+def test_deleted_piece_refuses_writes_and_leaves_no_file(store):
+    store.delete_pieces([KEY])
+    with pytest.raises(PieceDeletedError):
+        write_piece(store, KEY)
+    assert not [path for path in store.directory.rglob("*") if str(KEY) in path.name]
 
 
-def test_removal_marker_expires_only_once_its_content_id_is_durable(store, monkeypatch):
-    monkeypatch.setattr("costage.blockserver.disk.store.TOMBSTONE_LIFETIME", -60)
-    (store.directory / "expired-markers").write_bytes((7).to_bytes(8, "little") + b"torn")
-    assert store.list_expired_markers(0, 10) == [7]
-    store.delete_pieces([KEY, marker := PieceKey(8, MARKER_GENERATION_BASE)])
-    with monkeypatch.context() as patches, pytest.raises(OSError, match="No space"):
-        inject_error(patches, "fsync", errno.ENOSPC)
-        store.expire_tombstones()
-    assert store.list_tombstones(None, 10) == [marker]
-    store.expire_tombstones()
-    assert not store.list_tombstones(None, 10)
-    assert store.list_expired_markers(0, 1) == [7] and set(store.list_expired_markers(1, 10)) == {8}
+def test_labels_and_markers_of_earlier_releases_are_removed(store):
+    expected = set(store.directory.rglob("*"))
+    for name in (f"labels/{KEY}", f"deleted/{KEY}", "expired-markers"):
+        (path := store.directory / name).parent.mkdir(exist_ok=True)
+        path.touch()
+    store.remove_obsolete_files()
+    assert set(store.directory.rglob("*")) == expected

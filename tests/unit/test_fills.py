@@ -6,11 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from costage.model.errors import CostageError
-from costage.model.placement import list_label_servers
 from costage.model.striping.geometry import BLOCK_SIZE, Layout
 from costage.model.striping.health import DECODING_DISTANCE, build_holding, is_recoverable
 from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyReplica, CopyServer, Label
+from costage.protocol.block_admin import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyReplica, CopyServer
 from costage.transfer.connection import PieceWrite
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile
@@ -74,18 +73,6 @@ async def test_each_server_fetches_its_own_piece_once_also_for_a_repeated_reques
     assert not cluster.writing_capabilities
     statuses = [await cluster.get_admin(name).get_status() for name in SOURCE.layout.servers]
     assert sum(status.sent_bytes["west"] for status in statuses) == pytest.approx(SIZE * 4 / 3, abs=BLOCK_SIZE)
-
-
-async def test_fills_and_repairs_carry_the_latest_label(cluster):
-    for version, name in enumerate(list_label_servers(SOURCE.layout, CONTENT_ID, SIZE)):
-        await cluster.get_admin(name).write_labels([Label(SOURCE_KEY, version, b"name %d" % version)])
-    await copy_file(cluster)
-    await check_pieces(cluster)
-    for name in list_label_servers(DESTINATION.layout, CONTENT_ID, SIZE):
-        cluster.get_piece_path(name, KEY).unlink()
-        (cluster.directory / name / "labels" / str(KEY)).unlink()
-        await copy_file(cluster, [DESTINATION])
-        assert await cluster.get_admin(name).read_labels([KEY]) == [Label(KEY, 1, b"name 1")]
 
 
 async def test_paused_destination_server_does_not_delay_the_fill_and_is_completed_later(cluster):

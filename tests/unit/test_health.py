@@ -5,10 +5,10 @@ import random
 
 import pytest
 
-from costage.broker.recovery.layouts import infer_holdings
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
 from costage.model.striping.health import build_holding, compute_margin
+from costage.store.inferred_layouts import infer_holdings
 
 
 def create_layout(site, server_count):

@@ -27,7 +27,6 @@ class Agent:
     def __init__(self, monkeypatch, output_fraction=0.5):
         self.now, self.is_peer_reachable, self.deleted_ids, self.state = 0.0, True, set(), ClusterState()
         monkeypatch.setattr("costage.agent.leases.time", SimpleNamespace(monotonic=lambda: self.now))
-        monkeypatch.setattr("costage.agent.leases.ServerAdmin", lambda pool, server: mock.AsyncMock())
         admin = mock.AsyncMock(**{"describe_pieces.side_effect": UnavailableError("connection refused")})
         monkeypatch.setattr("costage.agent.leased_repairs.ServerAdmin", lambda pool, server: admin)
         for record in (*(Server(name, "east", ":1", 10**8, 1e9, name) for name in LAYOUT.servers), LAYOUT, *REPLICAS):
@@ -73,17 +72,6 @@ async def test_old_lease_gives_its_space_to_a_new_one(monkeypatch):
     agent.keeper.defer_deletion(REPLICAS[2], lambda: agent.deleted_ids.add(2))
     await agent.renew_leases([0, 2])
     assert await agent.list_deleted_ids() == [0, 1]
-
-
-async def test_tombstones_of_a_leased_version_are_renewed_before_they_expire(monkeypatch):
-    agent, admin = Agent(monkeypatch), mock.AsyncMock()
-    monkeypatch.setattr("costage.agent.leases.ServerAdmin", lambda pool, server: admin)
-    for delay, is_expected in ((0, True), (1, False), (86401, True)):
-        admin.reset_mock()
-        agent.now += delay
-        await agent.renew_leases([0])
-        await agent.list_deleted_ids()
-        assert admin.record_tombstones.called == is_expected
 
 
 @pytest.mark.parametrize(("output_fraction", "expected_ids"), [(0.5, [2]), (0.85, [1, 2]), (1.0, [0, 1, 2])])

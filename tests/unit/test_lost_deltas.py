@@ -16,7 +16,7 @@ async def test_minority_of_the_sites_does_not_confirm_the_latest_delta(monkeypat
     monkeypatch.setattr(peers, "_MAJORITY_TIMEOUT", 0)
     client = peers.PeerClient(Mock(), [Mock(site=site, address=site) for site in ("archive", "east", "west")])
     statuses = {"east": PeerStatus(Position(1, 1), True, 0)}
-    client.get_status = AsyncMock(side_effect=lambda peer: statuses.get(peer.site))
+    client.get_status = AsyncMock(side_effect=lambda peer, with_archive: statuses.get(peer.site))
     with pytest.raises(UnavailableError, match="only 1 of 3 sites"):
         await client.collect_site_statuses("east")
     statuses["west"] = PeerStatus(Position(1, 2), True, 0)
@@ -33,13 +33,16 @@ async def test_empty_log_does_not_confirm_that_there_are_no_outputs(tmp_path):
     await follower.synchronize(60)
 
 
-async def test_head_of_etcd_confirms_no_state_that_lacks_a_delta_of_a_peer(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "status", [PeerStatus(Position(1, 2), True, 0), PeerStatus(Position(1, 1), True, 0, Position(1, 2))]
+)
+async def test_head_of_etcd_confirms_no_state_that_lacks_a_delta_of_a_peer(tmp_path, monkeypatch, status):
     follower = StateFollower(Mock(), Mock(data_directory=tmp_path))
     follower.logged, follower.namespace, follower.peers = LoggedState(), Mock(get_stale_kinds=set), Mock()
     follower.state, follower.logged.position = follower.logged.state, Position(1, 1)
     reply = Mock(header=Mock(raft_term=2), list_entries=lambda: [Mock(value=encode_value(Position(1, 1)))])
     follower.etcd, follower._lease_check = Mock(read_keys=AsyncMock(return_value=reply)), AsyncMock(raft_term=2)
-    statuses = {"west": PeerStatus(Position(1, 2), True, 0)}
+    statuses = {"west": status}
     monkeypatch.setattr("costage.store.follower.collect_latest_statuses", AsyncMock(return_value=statuses))
     assert await follower._read_head() == Position(1, 2)
     with pytest.raises(UnavailableError, match="cannot confirm"):

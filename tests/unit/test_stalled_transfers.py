@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from costage.blockserver import service
 from costage.blockserver.network import session
+from costage.model import config
 from costage.model.config import split_address
 from costage.model.errors import UnavailableError
 from costage.model.striping.domains import build_layout
@@ -76,7 +77,7 @@ async def test_copy_times_out_only_if_no_data_arrives(tmp_path, monkeypatch, is_
 def test_forwarder_learns_of_added_servers_and_ignores_an_invalid_configuration(tmp_path, monkeypatch):
     path = tmp_path / "cluster.toml"
     path.write_text("invalid")
-    loader = service.ServerListLoader(path, ("old",))
+    loader = config.ServerListLoader(path, ("old",))
     assert loader.load_servers() == ("old",)
-    monkeypatch.setattr(service, "load_config", lambda path: SimpleNamespace(servers=("old", "new")))
+    monkeypatch.setattr(config, "load_config", lambda path: SimpleNamespace(servers=("old", "new")))
     assert loader.load_servers() == ("old", "new")

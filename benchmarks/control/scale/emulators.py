@@ -88,8 +88,6 @@ class SiteEmulator:
                 }
             case block_admin.ListInventory():
                 return await self._list_inventory(server.name, request.after_key)
-            case block_admin.ListTombstones():
-                return []
             case log_archive.ListArchiveLogs():
                 return log_archive.ArchiveListing([], False, len(self._rows), 0)
             case log_archive.ListArchiveNames():

@@ -7,12 +7,11 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Iterable
+from collections import Counter
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
 from costage.agent.leased_repairs import repair_replica
-from costage.agent.storage.replica_index import get_piece_key
 from costage.agent.wakeups import wait_for_event
 from costage.model.config import ClusterConfig
 from costage.model.errors import CostageError, UnavailableError, UsageError
@@ -21,7 +20,6 @@ from costage.model.records import FileInfo, Replica, ReplicaState, Server, Serve
 from costage.model.state import Change
 from costage.model.striping.bulk import compute_cell_sizes
 from costage.model.striping.geometry import Layout
-from costage.protocol.block import PieceKey
 from costage.protocol.capabilities import CapabilityAuthority, Claims
 from costage.protocol.service_api import ReplicaKey
 from costage.protocol.user_api import (
@@ -32,7 +30,6 @@ from costage.protocol.user_api import (
     RenewLeases,
 )
 from costage.store.follower import StateFollower
-from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 
 RENEWAL_TIMEOUT = 5 * LEASE_RENEWAL_INTERVAL
@@ -41,7 +38,6 @@ LEASE_LIFETIME = 300.0
 """Of a renewed lease. It covers a reader that is suspended, cut off, or inside a call that holds the GIL."""
 _PRIORITY_DURATION = 86400.0
 """An older deferral gives its space to newer ones."""
-_TOMBSTONE_RENEWAL_INTERVAL = 86400.0
 MAX_LEASED_FRACTION = 0.25
 """Of a site's disk space. It is also limited to what `output_fraction` leaves, so no save waits for a reader."""
 _POLL_INTERVAL = 1.0
@@ -55,7 +51,6 @@ class _Deferral:
     started_at: float
     leased_at: float = -math.inf
     """When an agent last had a lease."""
-    tombstoned_at: float = -math.inf
     is_erased: bool = False
     verified_at: float = -math.inf
     """When the servers were last asked for its pieces."""
@@ -185,7 +180,7 @@ class LeaseKeeper:
         leased_ids = {file_id for reply in replies for file_id in reply or ()}
         leased_sites = {replica.site for replica in replicas if replica.file_id in leased_ids}
         self._leased_since = {site: self._leased_since.get(site, now) for site in leased_sites}
-        free_sizes, unrecorded = self._compute_space_limits(), []
+        free_sizes = self._compute_space_limits()
         replicas.sort(key=lambda replica: now > self._deferrals[replica].started_at + _PRIORITY_DURATION)
         for replica in sorted(replicas, key=lambda replica: replica.file_id not in leased_ids):
             deferral = self._deferrals[replica]
@@ -196,12 +191,8 @@ class LeaseKeeper:
             is_recorded = self._state.files.get_replica(replica.file_id, replica.site) == replica
             if fits and is_recorded and (is_leased or may_be_leased) and not deferral.is_erased:
                 free_sizes[replica.site] -= deferral.disk_size
-                if now > deferral.tombstoned_at + _TOMBSTONE_RENEWAL_INTERVAL:
-                    deferral.tombstoned_at = now
-                    unrecorded.append(replica)
             else:
                 self._deferrals.pop(replica).delete_pieces()
-        await self._record_tombstones(unrecorded)
         if self._verification is None or self._verification.done():
             self._verification = asyncio.create_task(self._verify_replicas(now))
 
@@ -218,8 +209,6 @@ class LeaseKeeper:
                 with contextlib.suppress(CostageError):
                     deferral.is_erased = not await repair_replica(self._state, self._pool, replica)
                     deferral.verified_change_count = change_count
-                    if not is_current:
-                        deferral.tombstoned_at = -math.inf  # A new disk has none.
 
     async def _call_agent(self, address: str, request: ListLeases) -> list[int] | None:
         with contextlib.suppress(CostageError):
@@ -231,14 +220,3 @@ class LeaseKeeper:
         for server in self._state.servers.values():
             limits[server.site] += int(fraction * server.capacity) * (server.state is not ServerState.LOST)
         return limits
-
-    async def _record_tombstones(self, replicas: Iterable[Replica]) -> None:
-        """A restore of the control state would otherwise bring the outputs back. One server's record suffices."""
-        keys: defaultdict[str, list[PieceKey]] = defaultdict(list)
-        for replica in replicas:
-            if layout := self._state.layouts.get(replica.layout_id):
-                for name in layout.get_row(replica.content_id, 0):
-                    keys[name].append(get_piece_key(replica))
-        admins = {name: ServerAdmin(self._pool, self._state.servers[name]) for name in keys}
-        calls = [asyncio.wait_for(admins[name].record_tombstones(keys[name]), _POLL_TIMEOUT) for name in keys]
-        await asyncio.gather(*calls, return_exceptions=True)

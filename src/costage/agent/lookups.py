@@ -106,8 +106,6 @@ class LookupService:
             if not self._follower.may_be_old and is_final(result := read()):
                 return result
         await self._synchronize_state(any(map(is_output_path, paths)))
-        for path in filter(is_output_path, paths):
-            self._namespace.pending_names.check_path(path)
         return read()
 
     async def _add_shared_paths(self, identity: Identity, paths: list[str]) -> Identity:
@@ -150,7 +148,6 @@ class LookupService:
         identity = self._state.add_shared_paths(identity)
         identity.require_stat(path)
         if path == f"{OUTPUT_ROOT}/{identity.user}" and not self._namespace.is_directory(path):
-            self._namespace.pending_names.check_tree(path)
             return Listing([], has_more=False)
         while True:
             listing = self._namespace.list_directory(request)

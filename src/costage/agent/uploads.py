@@ -147,4 +147,4 @@ class UploadIssuer:
 def _encode_manifest(identity: Identity, spec: UploadSpec, checksum: str, is_complete: bool) -> bytes:
     fields = normalize_path(spec.path), spec.size, checksum, is_complete, time.time(), identity.user, spec.upload_id
     job_fields = identity.job_id, identity.attempt, spec.task_index, spec.is_staged
-    return UploadManifest(*fields, *job_fields, needs_label=True).encode()
+    return UploadManifest(*fields, *job_fields).encode()

@@ -18,7 +18,6 @@ from costage.blockserver.fetch_plan import FetchPlan
 from costage.blockserver.fetcher import PieceFetcher
 from costage.model.config import ServerConfig
 from costage.model.errors import UnavailableError
-from costage.model.placement import list_label_servers
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
 from costage.model.striping.health import DECODING_DISTANCE
 from costage.model.striping.tags import TaggedBlock
@@ -26,11 +25,9 @@ from costage.protocol.block import PieceKey
 from costage.protocol.block_admin import (
     MAX_UNDIVIDED_COPY_SIZE,
     CopyFile,
-    CopyReplica,
     CopyResult,
     CopyServer,
     FetchPiece,
-    Label,
 )
 from costage.protocol.capabilities import CapabilityAuthority, RequestClass
 from costage.transfer.admin import ServerAdmin
@@ -114,8 +111,6 @@ class Copier:
         if not record and (request.has_source_record or not request.size):
             record = await _fetch_source_record(pool, request, servers)
         request, is_repair = replace(request, record=record), _is_repair(request)
-        if record and request.stripe_range is None:
-            await _copy_label(pool, request, servers)
         if request.size > MAX_UNDIVIDED_COPY_SIZE and request.stripe_range is None:
             plan = FetchPlan(pool, request, missing_blocks)
             is_repair |= plan.is_readable()
@@ -238,29 +233,6 @@ async def _copy_parts(pool: ConnectionPool, request: CopyFile, servers: list[Cop
         return CopyResult(sorted({name for each in await asyncio.gather(*parts) for name in each.incomplete_servers}))
     finally:
         await cancel_tasks(parts)
-
-
-async def _copy_label(pool: ConnectionPool, request: CopyFile, servers: dict[str, CopyServer]) -> None:
-    """Give the destination the latest label of the sources. It precedes the blocks, whose arrival ends a repair."""
-    labels: list[Label] = []
-
-    def list_admins(replica: CopyReplica) -> list[ServerAdmin]:
-        names = list_label_servers(replica.layout, request.content_id, request.size)
-        return [ServerAdmin(pool, servers[name]) for name in names if name in servers]
-
-    async def read_label(admin: ServerAdmin, generation: int) -> None:
-        with contextlib.suppress(UnavailableError):
-            labels.extend(await admin.read_labels([PieceKey(request.content_id, generation)]))
-
-    async def write_label(admin: ServerAdmin, label: Label) -> None:
-        with contextlib.suppress(UnavailableError):
-            await admin.write_labels([replace(label, key=PieceKey(request.content_id, request.destination.generation))])
-
-    await asyncio.gather(
-        *(read_label(admin, each.generation) for each in request.sources for admin in list_admins(each))
-    )
-    if latest := max(labels, key=lambda label: label.version, default=None):
-        await asyncio.gather(*(write_label(admin, latest) for admin in list_admins(request.destination)))
 
 
 async def _fetch_source_record(pool: ConnectionPool, request: CopyFile, servers: dict[str, CopyServer]) -> bytes:

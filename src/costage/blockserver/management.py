@@ -10,7 +10,6 @@ import msgspec
 
 from costage.blockserver.copier import Copier
 from costage.blockserver.disk.driver import Disk
-from costage.blockserver.disk.labels import LabelStore
 from costage.blockserver.disk.log_archive import ArchiveStore
 from costage.blockserver.network.dispatcher import MIN_SEND_SIZE, Dispatcher
 from costage.blockserver.network.scheduler import RESERVED_FACTOR
@@ -29,7 +28,6 @@ from costage.protocol.block_admin import (
 from costage.protocol.conditions import ChangeTracker, Condition, Revision
 from costage.protocol.log_archive import ArchiveRequest
 
-_MAX_TOMBSTONE_COUNT = 20_000
 _logger = logging.getLogger(__name__)
 _decoder: msgspec.msgpack.Decoder[block_admin.ManagementRequest | ArchiveRequest] = msgspec.msgpack.Decoder(
     block_admin.ManagementRequest | ArchiveRequest
@@ -40,7 +38,6 @@ class Manager:
     def __init__(self, disk: Disk, dispatcher: Dispatcher, site_share: float, copier: Copier) -> None:
         self._disk = disk
         self._store = disk.store
-        self._labels = LabelStore(disk.store.directory)
         self._archive = ArchiveStore(disk.store.directory)
         self._archive_lock = asyncio.Lock()
         self._dispatcher = dispatcher
@@ -74,22 +71,9 @@ class Manager:
                 revision = await self._record_observation(keys)
                 described = await self._disk.run(lambda: list(filter(None, map(self._store.describe_piece, keys))))
                 return [msgspec.structs.replace(piece, revision=revision) for piece in described]
-            case block_admin.DeletePieces(keys, keeps_data=True):
-                await self._disk.run(self._store.delete_pieces, keys, True)
             case block_admin.DeletePieces(keys):
                 await self._disk.run(self._store.delete_pieces, keys)
-                await self._disk.run(self._labels.delete_labels, keys)
                 _logger.info("deleted pieces", extra={"action": "delete_pieces", "pieces": list(map(str, keys))})
-            case block_admin.ListTombstones(after_key, min_generation):
-                return await self._disk.run(
-                    self._store.list_tombstones, after_key, _MAX_TOMBSTONE_COUNT, min_generation
-                )
-            case block_admin.ListExpiredMarkers(start_index):
-                return await self._disk.run(self._store.list_expired_markers, start_index, _MAX_TOMBSTONE_COUNT)
-            case block_admin.WriteLabels(labels):
-                return [label.key for label in labels if not await self._disk.run(self._write_label, label)]
-            case block_admin.ReadLabels(keys):
-                return await self._disk.run(lambda: list(filter(None, map(self._labels.read_label, keys))))
             case block_admin.DeleteBlocks(pieces, condition):
                 for key, block_numbers in pieces:
                     await asyncio.shield(self._delete_blocks(key, block_numbers, condition))
@@ -102,13 +86,6 @@ class Manager:
             case block_admin.SetLinkRates(rates):
                 self._dispatcher.scheduler.set_link_rates(rates, minimum_rate=MIN_SEND_SIZE)
         return None
-
-    def _write_label(self, label: block_admin.Label) -> bool:
-        """Return whether the label is beside its piece."""
-        if self._store.has_tombstone(label.key):
-            return False
-        self._labels.write_label(label)
-        return label.key in self._store.inventory
 
     async def _record_observation(self, keys: list[PieceKey]) -> Revision:
         """Supersede every delayed deletion of blocks of `keys`, and wait for one that has started."""
@@ -166,13 +143,9 @@ class Manager:
         next_key = keys[-1] if len(keys) == MAX_PIECES_PER_REQUEST else None
         encoded_size = 0
         for piece in filter(None, map(self._store.describe_piece, keys)):
-            if piece.record and (label := self._labels.read_label(piece.key)):
-                piece = msgspec.structs.replace(piece, label=label.value)
             pieces.append(piece)
             encoded_size += len(msgspec.msgpack.encode(piece))
             if encoded_size > MAX_MESSAGE_SIZE // 16:
                 next_key = piece.key
                 break
-        if any(piece.record and not piece.label for piece in pieces):
-            self._store.require_readable_disk()  # An unreadable label counts as absent.
         return InventoryPage(inventory.inventory_id, pieces, next_key)

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -12,7 +12,6 @@ from costage.broker.core_runner import CoreRunner
 from costage.model.errors import UnavailableError
 from costage.model.jobs import JobState
 from costage.model.paths import get_job_output_directory
-from costage.model.records import Output
 from costage.model.segments import JOB_HISTORY_RETENTION, Archival, Segment, SegmentKind
 from costage.model.state import Change, ClusterState
 from costage.store.catalog import Catalog
@@ -41,17 +40,10 @@ def select_jobs(state: ClusterState) -> Segment | None:
     return Segment(jobs=jobs) if len(jobs) == JOBS_PER_SEGMENT else None
 
 
-def select_outputs(state: ClusterState, is_pinned: Callable[[Output], bool] = lambda output: False) -> Segment | None:
+def select_outputs(state: ClusterState) -> Segment | None:
     if len(state.outputs) + len(state.output_tombstones) < OUTPUTS_PER_SEGMENT:
         return None
-    candidates = (
-        path
-        for path in itertools.chain(state.output_tombstones, state.outputs)
-        if not (path in state.outputs and is_pinned(state.outputs[path]))
-    )
-    if len(paths := list(itertools.islice(candidates, OUTPUTS_PER_SEGMENT))) < OUTPUTS_PER_SEGMENT:
-        return None
-    paths = sorted(set(paths))
+    paths = sorted(set(itertools.islice(itertools.chain(state.output_tombstones, state.outputs), OUTPUTS_PER_SEGMENT)))
     return Segment(
         outputs=tuple(state.outputs[path] for path in paths if path in state.outputs),
         removed_output_paths=tuple(path for path in paths if path not in state.outputs),
@@ -119,13 +111,13 @@ async def _archive_segment(runner: CoreRunner, kind: SegmentKind, segment: Segme
         runner.apply_changes(expire_job_segments(follower.state, follower.namespace))
 
 
-async def run_archiver(runner: CoreRunner, is_label_pending: Callable[[Output], bool]) -> None:
+async def run_archiver(runner: CoreRunner) -> None:
     while True:
         await asyncio.sleep(_CHECK_INTERVAL)
         try:
             if segment := select_jobs(runner.follower.state):
                 await _archive_segment(runner, SegmentKind.JOBS, segment)
-            if segment := select_outputs(runner.follower.state, is_label_pending):
+            if segment := select_outputs(runner.follower.state):
                 await _archive_segment(runner, SegmentKind.OUTPUTS, segment)
             if not runner.follower.namespace.get_stale_kinds():
                 runner.apply_changes(compact_output_segments(runner.follower.state, runner.follower.catalog))

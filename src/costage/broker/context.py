@@ -18,11 +18,9 @@ from costage.model.records import (
     FileInfo,
     Output,
     Removal,
-    RemovedContent,
     Replica,
     ReplicaState,
     Upload,
-    UploadState,
     UserPolicy,
 )
 from costage.model.state import Change, ClusterState
@@ -142,11 +140,6 @@ class BrokerContext:
     def delete_replicas(self, file_id: int) -> None:
         for replica in self.state.files.list_replicas(file_id):
             self.set_replica_state(replica, ReplicaState.DELETING)
-            # A late server may hold an earlier generation than that of any present replica.
-            if replica.is_durable and replica.content_id not in self.state.removed_contents:
-                upload = self.state.uploads.get(replica.content_id)
-                committed_at = upload.updated_at if upload and upload.state is UploadState.COMMITTED else 0
-                self.apply(RemovedContent(replica.content_id, int(committed_at), int(self.state.time)))
 
     def get_user_policy(self, user: str) -> UserPolicy:
         """Return the user's policy, with the configuration's quotas in place of unset ones."""

@@ -12,6 +12,7 @@ from costage.broker.file_locks import FileLocks
 from costage.broker.indexes import StateIndexes
 from costage.broker.job_progress import JobProgressViews
 from costage.broker.overview import OverviewBuilder
+from costage.broker.recovery.unknown_outputs import finish_salvage
 from costage.broker.request_guard import RequestGuard
 from costage.broker.scheduler import Scheduler
 from costage.broker.storage.deputies import DeputyTable
@@ -35,11 +36,12 @@ from costage.model.attempts import require_running_attempt
 from costage.model.config import ClusterConfig
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
-from costage.model.records import UserPolicy
+from costage.model.records import Removal, UserPolicy
 from costage.model.state import Change, ClusterState
 from costage.protocol.admin_api import (
     ClusterStatus,
     ContinueDrain,
+    FinishSalvage,
     GetClusterStatus,
     SetBan,
     SetDraining,
@@ -105,6 +107,7 @@ class BrokerCore:
             **self._progress.handlers,
             AgentReport: self._handle_agent_report,
             ContinueDrain: self._drains.continue_drain,
+            FinishSalvage: partial(finish_salvage, context),
             GetClusterStatus: self._get_cluster_status,
             GetOverview: self._overview.get_overview,
             GetQuota: partial(get_quota, context),
@@ -116,6 +119,9 @@ class BrokerCore:
             UpdateLocks: self._locks.update_locks,
         }
         self.scheduler.release_removed_sites(now)
+        for name in ("RemovedContent", "PendingOutput"):
+            for content_id in list(state.tables[name]):
+                context.apply(Removal(name, content_id))
 
     def _fail_former_reader(self, job_id: int, reason: str) -> None:
         self.scheduler.abandon_inputs(self._now, {job_id: reason}, set())
@@ -227,6 +233,7 @@ class BrokerCore:
             under_replicated_output_count=len(self._repairer.under_replicated_file_ids),
             endangered_outputs=self._repairer.list_endangered_outputs(),
             unsearched_servers=state.list_unsearched_servers() if state.recoveries else None,
+            needs_salvage=any(recovery.needs_salvage for recovery in state.recoveries.values()),
             stale_catalog_sites=tuple(site.name for site in sites if site.name in state.stale_catalogs),
             unverified_servers=self._servers.list_unverified_servers(now),
             has_unexamined_outputs=self._repairer.has_unexamined_outputs(),

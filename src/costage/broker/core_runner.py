@@ -69,7 +69,6 @@ class CoreRunner:
         core.context.namespace.archive_searches.max_name_count = MAX_SEARCHED_NAME_COUNT
         self.follower = follower
         self.get_time = get_time
-        self.wait_for_labels: Callable[[BrokerRequest[Any]], Awaitable[None]] = lambda request: asyncio.sleep(0)
         self.wait_for_archive: Callable[[BrokerRequest[Any], Any], Awaitable[None]] = lambda *_: asyncio.sleep(0)
         """Receives each request and its reply after the commit."""
         self._writer = writer
@@ -131,8 +130,6 @@ class CoreRunner:
             while self._batch_size > MAX_BATCH_SIZE and not identity.is_service:
                 await self.wait_for_commit()
             self.require_leadership()
-            if not identity.is_privileged and self.follower.state.is_searching_outputs:
-                raise UnavailableError("the broker is searching the block servers for outputs that its state lacks")
             try:
                 reply = self._call_core(identity, request)
             except SearchPendingError as error:
@@ -146,7 +143,7 @@ class CoreRunner:
                 raise
             if not (time.monotonic() < deadline and (event := self._find_poll_event(request, reply))):
                 await self.wait_for_commit()
-                await asyncio.gather(self.wait_for_labels(request), self.wait_for_archive(request, reply))
+                await self.wait_for_archive(request, reply)
                 return reply
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(deadline - time.monotonic()):

@@ -7,7 +7,7 @@ import time
 
 from costage.model.config import ClusterConfig, ProcessConfig
 from costage.model.errors import UnavailableError
-from costage.protocol.store_api import PeerStatus
+from costage.protocol.store_api import PeerStatus, Position, find_latest
 from costage.store.codec import encode_value
 from costage.store.etcd import EtcdClient, StatusReply, build_put
 from costage.store.follower import StateFollower
@@ -38,6 +38,7 @@ class Election:
         self._etcd = etcd
         self._started_at = time.monotonic()
         self._peer_statuses: dict[ProcessConfig, PeerStatus | None] = {}
+        self._highest_epoch = 0
         self._logged_errors: dict[str, str] = {}
 
     async def monitor_peer(self, peer: ProcessConfig) -> None:
@@ -57,19 +58,22 @@ class Election:
         """A broker that cannot store or index segments serves none, so that any healthy standby challenges it."""
         return 0 if self._follower.segments.is_failing else self.count_reachable_agents()
 
-    async def find_peer_ahead(self) -> ProcessConfig | None:
-        """Return the peer with the latest position, if that is later than this broker's."""
+    async def find_latest_positions(self) -> tuple[ProcessConfig | None, Position]:
+        """Return the peer with the latest position, if that is later than this broker's, and the archive's position."""
         # The quorum may have formed, with a reverted member, since the latest polls of `monitor_peer`.
         statuses = await collect_latest_statuses(self._config, self._broker, self._follower.peers)
         latest_peer, latest_position = None, self._follower.logged.position
         for peer, status in (self._peer_statuses | statuses).items():
             if status and latest_position.precedes(status.position):
                 latest_peer, latest_position = peer, status.position
-        return latest_peer
+        return latest_peer, find_latest(status.archived_position for status in statuses.values())
+
+    def record_epoch(self, epoch: int) -> None:
+        self._highest_epoch = max(self._highest_epoch, epoch)
 
     def get_highest_epoch(self) -> int:
         positions = [status.position for status in self._peer_statuses.values() if status]
-        return max(position.epoch for position in [self._follower.logged.position, *positions])
+        return max(self._highest_epoch, find_latest([self._follower.logged.position, *positions]).epoch)
 
     def _is_ready(self) -> bool:
         follower = self._follower

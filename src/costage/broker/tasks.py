@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.storage.outputs import OutputNames, has_equal_bytes
 from costage.broker.storage.uploads import UploadManager
-from costage.model.errors import AccessDeniedError, ConflictError, UnavailableError, UsageError
+from costage.model.errors import AccessDeniedError, ConflictError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import (
     STARVATION_CODE,
@@ -92,10 +92,6 @@ class TaskOutputs:
                 return
             job = context.state.jobs[job_id]
             directory = get_job_output_directory(job.user, job_id)
-            try:
-                context.namespace.pending_names.check_tree(directory)
-            except UnavailableError:
-                continue  # The recovery search may yet add a file of an earlier attempt.
             outputs = list(itertools.islice(context.namespace.iterate_outputs(directory, cursor), remaining_count))
             status = context.state.job_statuses[job_id]
             earlier_outputs = [each for each in outputs if each.job_id != job_id or each.attempt < status.attempt]

@@ -14,17 +14,17 @@ from costage.broker.election import Election
 from costage.broker.environments import EnvironmentCollector
 from costage.broker.heartbeats import HeartbeatSender
 from costage.broker.indexes import StateIndexes
-from costage.broker.log_archiver import LogArchiver
-from costage.broker.recovery.labels import LabelWriter
-from costage.broker.recovery.search import connect_block_servers, finish_recoveries
+from costage.broker.recovery.log_archiver import LogArchiver
+from costage.broker.recovery.lost_deltas import DeltaRecovery
+from costage.broker.recovery.unknown_outputs import UnknownOutputSearch
 from costage.broker.tape.clock import LeaderClock, extend_recall_windows
+from costage.model.config import ServerListLoader
 from costage.model.jobs import JobState, JobStatus
-from costage.model.records import MissingNames
 from costage.model.state import Change
 from costage.protocol.capabilities import load_cluster_keys
 from costage.store.etcd import connect_etcd
 from costage.store.follower import StateFollower
-from costage.store.log_archive import client
+from costage.store.log_archive.client import connect_block_servers
 from costage.store.log_writer import LogWriter
 
 _logger = logging.getLogger(__name__)
@@ -40,7 +40,6 @@ class Term:
         clock: LeaderClock,
         config_path: Path,
     ) -> None:
-        self._config_path = config_path
         self._config = config = indexes.context.config
         self._indexes = indexes
         self._follower = follower
@@ -52,6 +51,8 @@ class Term:
         self._checkpoint_task: asyncio.Task[None] | None = None
         self._lease_event = asyncio.Event()
         self._logged_jobs: dict[int, tuple[JobState, int, int]] = {}
+        self._load_servers = ServerListLoader(config_path, config.servers).load_servers
+        self.recovery = DeltaRecovery(follower, election, writer, self._load_servers)
         self.runner: CoreRunner | None = None
         self.successor: str | None = None
 
@@ -61,17 +62,17 @@ class Term:
 
     async def run(self) -> None:
         """Return when a standby has asked for the leadership and every change is committed."""
-        with client.connect_block_servers(self._config, self._follower.process.site) as self._pool:
+        with connect_block_servers(self._config, self._follower.process.site) as self._pool:
             await self._run_tasks()
 
     async def _run_tasks(self) -> None:
         async with self._tasks:
             background_tasks = [self._tasks.create_task(self._send_heartbeats())]
             background_tasks.append(self._tasks.create_task(self._writer.maintain_commit_lease()))
-            await self._recover_lost_deltas()
+            await self.recovery.recover_deltas(self._pool, self._content_key)
             self._clock_offset = max(time.time(), self._follower.state.time) - time.monotonic()
             self._log_archiver = LogArchiver(
-                self._follower, self._writer, self._pool, self._content_key, self._get_time
+                self._follower, self._writer, self._pool, self._content_key, self._get_time, self._load_servers
             )
             await self._extend_recall_windows()
             await self._commit_changes([], self._get_time())
@@ -95,33 +96,6 @@ class Term:
                 self._follower.logged.detach_from_log()
                 raise
 
-    async def _recover_lost_deltas(self) -> None:
-        if peer := await self._election.find_peer_ahead():
-            await self._follower.load_from_peer(peer)
-        if self._follower.is_etcd_behind:
-            _logger.error(
-                "etcd ends at delta %d, but delta %d was committed: rewriting the control state",
-                self._writer.head.sequence,
-                self._follower.logged.position.sequence,
-            )
-        # An empty log is no proof of a new cluster: the block servers may have outlived all control state.
-        if self._follower.is_etcd_behind or not (self._writer.head.sequence and self._writer.can_extend_checkpoint()):
-            await self._restore_environments()
-            is_complete = self._writer.head.sequence and not self._follower.is_etcd_behind
-            await self._writer.rewrite_state(MissingNames.NONE if is_complete else MissingNames.LATEST)
-
-    async def _restore_environments(self) -> None:
-        """Put those that etcd has lost. `EnvironmentCollector` then deletes any that no job needs."""
-        follower = self._follower
-        positions = {peer: status.position for peer, status in (await follower.peers.collect_statuses()).items()}
-        entries: dict[bytes, bytes] = {}
-        while part := await follower.environments.read_entries(max(entries, default=b"")):
-            entries |= part
-        # A key rotation changes the values, so the latest peer's come last.
-        for peer in sorted(positions, key=lambda peer: (positions[peer].epoch, positions[peer].sequence)):
-            entries |= await follower.peers.fetch_environments(peer)
-        await self._writer.write_entries(entries)
-
     async def _send_heartbeats(self) -> None:
         connect = partial(connect_etcd, self._config, self._follower.process.site)
         sender = HeartbeatSender(self._writer, connect, self._election.count_served_agents, self._handle_heartbeat)
@@ -139,7 +113,7 @@ class Term:
         follower, state = self._follower, self._follower.state
         while not self._writer.has_lease():
             await self._lease_event.wait()
-        observers, pool = list(state.observers), connect_block_servers(self._config, follower.process.site)
+        observers = list(state.observers)
         try:
             core = BrokerCore(
                 self._config,
@@ -153,22 +127,17 @@ class Term:
             self.runner = CoreRunner(core, follower, self._writer, self._get_time)
             self.runner.wait_for_archive = self._log_archiver.wait_for_archive
             core.context.get_archived_sequence = self._log_archiver.get_archived_sequence
-            label_writer = LabelWriter(self.runner, pool)
-            self.runner.wait_for_labels = label_writer.wait_for_labels
+            search = UnknownOutputSearch(state, self._pool, self.runner.apply_changes, self._load_servers)
             follower.handle_commit()
             _logger.info("active in epoch %d at delta %d", self._writer.epoch, state.sequence)
             async with asyncio.TaskGroup() as tasks:
-                labeler = tasks.create_task(label_writer.run_forever())
-                archiver = tasks.create_task(run_archiver(self.runner, label_writer.is_label_pending))
-                recovery = tasks.create_task(finish_recoveries(self.runner, pool, self._content_key, self._config_path))
+                archiver, recovery = tasks.create_task(run_archiver(self.runner)), tasks.create_task(search.run())
                 collector = tasks.create_task(EnvironmentCollector(self.runner, self._writer).run_forever())
                 await self.runner.run(self._commit_changes)
                 collector.cancel()
                 archiver.cancel()
                 recovery.cancel()
-                labeler.cancel()
         finally:
-            pool.close()
             if self.runner and self.runner.has_uncommitted_changes:
                 follower.logged.detach_from_log()
             self.runner = None

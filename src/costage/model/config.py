@@ -5,7 +5,7 @@ import math
 import os
 import tomllib
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -313,3 +313,19 @@ def load_config(path: Path) -> ClusterConfig:
     except UsageError as error:
         raise UsageError(f"{path}: {error}") from None
     return config
+
+
+class ServerListLoader:
+    """Servers join the configuration file without a restart of the others."""
+
+    def __init__(self, config_path: Path, servers: Sequence[ServerConfig]) -> None:
+        self._config_path = config_path
+        self._servers = servers
+        self._modified_time: int | None = None
+
+    def load_servers(self) -> Sequence[ServerConfig]:
+        """Return the servers of the latest valid configuration."""
+        with contextlib.suppress(OSError, UsageError):
+            if (modified_time := self._config_path.stat().st_mtime_ns) != self._modified_time:
+                self._servers, self._modified_time = load_config(self._config_path).servers, modified_time
+        return self._servers

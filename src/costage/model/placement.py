@@ -1,7 +1,7 @@
 """Which layouts take new replicas, and which replicas the servers' present states leave usable."""
 
 import hmac
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Sequence
 from functools import partial
 
 from costage.model.config import ClusterConfig
@@ -22,20 +22,6 @@ def accepts_replicas(server: Server) -> bool:
     return (
         server.state is not ServerState.LOST and server.capacity > 0 and not (server.is_draining or server.write_error)
     )
-
-
-def list_label_servers(layout: Layout, content_id: int, size: int) -> Sequence[str]:
-    """Return the servers that store the label of a replica. One that has lost all of them is unreadable."""
-    row = layout.get_row(content_id, 0)
-    return (row[0], *row[layout.data_count :]) if size else row
-
-
-def is_label_quorum(servers: Mapping[str, Server], names: Collection[str]) -> bool:
-    """Return whether a label or a marker on `names` is durable: they are two servers, or the only one of a site."""
-    if len(names) != 1:
-        return bool(names)
-    (holder,) = (servers[name] for name in names)
-    return all(each is holder or each.is_decommissioned for each in servers.values() if each.site == holder.site)
 
 
 def is_scattered(replicas: Sequence[Replica]) -> bool:

@@ -69,8 +69,6 @@ class Server(Record, frozen=True):
     inventory_id: str = ""
     """The latest inventory that an agent reconciled; empty once the server was lost."""
     host: str = ""
-    may_be_resumed: bool = False
-    """Only a backup says `is_draining`, so a recovery awaits the server until an operator drains it again."""
 
     @property
     def failure_domain(self) -> str:
@@ -240,7 +238,7 @@ class Output(Record, frozen=True):
     open_writers: OpenWriters | None = None
     """None if the output is complete, or if its unfinished writers are unknown."""
     is_lost: bool = False
-    """A recovery found neither its data nor evidence of its removal."""
+    """A restored backup has its name, but no block server has its data."""
     task_runs: tuple[TaskRuns, ...] = ()
     """Whose data this version has. Empty if that is only the run that saved it."""
     first_run_index: int = 0
@@ -270,7 +268,7 @@ class Upload(Record, frozen=True):
 
 
 class UploadManifest(msgspec.Struct, frozen=True):
-    """Stored with each piece of an output, so that its name can be recovered if the control state is lost."""
+    """Stored with each piece of an output, so that `admin salvage` can name it if the log archive is lost too."""
 
     path: str
     size: int
@@ -286,20 +284,28 @@ class UploadManifest(msgspec.Struct, frozen=True):
     is_staged: bool = False
     """The output gets its name only if its task finishes."""
     version: int = 1
-    needs_label: bool = False
-    """The commit stores a label, so pieces without one are no evidence of it."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
 
 
-class MissingNames(enum.IntEnum):
-    """Which changes of output names neither the recovered state nor its `PendingOutput` records may have."""
+class StateSource(enum.Enum):
+    """Where a state that replaces the content of etcd has come from."""
 
-    NONE = 0
-    LATEST = 1
-    """Those that no reachable agent or broker has received. An empty state starts with this value too."""
-    ANY = 2
+    CONFIRMED = enum.auto()
+    """A broker or an agent, and the log archive has nothing later. It has every acknowledged change."""
+    UNCONFIRMED = enum.auto()
+    """Only one of the two, or neither. The block servers may have outputs that it lacks."""
+    BACKUP = enum.auto()
+    """A backup alone. Its outputs may also have been removed or moved since."""
+
+
+class HistoryGap(Record, frozen=True):
+    """The state may lack the deltas between these times, so a backup from then may have changes that it lacks."""
+
+    epoch: int
+    started_at: float
+    ended_at: float
 
 
 class Recovery(Record, frozen=True):
@@ -314,31 +320,28 @@ class Recovery(Record, frozen=True):
     next_layout_id: int
     """The three counters skip every value that the missing deltas may have used."""
     pending_servers: tuple[str, ...] | None = None
-    """The block servers that have yet to be listed; None until those that answer are accounted for."""
-    never_listed_servers: tuple[str, ...] | None = None
-    """Those that every pass so far, of any leader, has lacked."""
-    missing_names: MissingNames = MissingNames.LATEST
+    """The block servers that have yet to be searched for outputs that the state lacks."""
+    needs_salvage: bool = False
+    """Only `admin salvage` ends the recovery."""
 
     def follows_generation(self, generation: int) -> bool:
         if generation < PROVISIONAL_GENERATION_BASE:
             return generation < self.next_generation
         return generation < compute_provisional_generation(self.started_at)
 
-    def covers_generation(self, generation: int) -> bool:
-        """Return whether a missing delta may have committed a replica of `generation`."""
-        if generation < PROVISIONAL_GENERATION_BASE:
-            return self.first_lost_generation <= generation < self.next_generation
-        first_generation = PROVISIONAL_GENERATION_BASE + int(self.lost_since)
-        return first_generation <= generation < compute_provisional_generation(self.started_at)
+    def list_lost_generations(self) -> list[tuple[int, int]]:
+        """Return the half-open ranges of the generations of which a missing delta may have committed a replica."""
+        first_provisional = PROVISIONAL_GENERATION_BASE + int(self.lost_since)
+        return [
+            (self.first_lost_generation, self.next_generation),
+            (first_provisional, compute_provisional_generation(self.started_at)),
+        ]
 
 
 class RemovedContent(Record, frozen=True):
-    """A removed or replaced output, or an aborted upload. A server that still has its pieces must not bring it back."""
+    """A record of release 0.3's recovery search, which a broker only removes."""
 
     content_id: int
-    committed_at: int = 0
-    """0 if the upload was not committed, or so long ago that no client repeats the commit."""
-    removed_at: int = 0
 
 
 class MeasuredCost(Record, frozen=True):
@@ -358,21 +361,9 @@ class StaleCatalog(Record, frozen=True):
 
 
 class PendingOutput(Record, frozen=True):
-    """What a recovery has yet to settle about an output, and the next leader could not find on the servers again."""
+    """A record of release 0.3's recovery search, which a broker only removes."""
 
     content_id: int
-    file_id: int
-    """-1 until the search has found enough blocks of the output that `label` describes."""
-    may_be_removed: bool = False
-    """A tombstone has deleted one of its replicas, or a later output needs its path."""
-    label: Output | None = None
-    """Its intended name, if it has been given a fallback path or has no file id."""
-    was_listed: bool = False
-    """The state before the restore had the output, so it keeps its name even if its data is not found."""
-    is_absent: bool = False
-    """The state before the restore lacked the output, or no server that has answered has a piece of it."""
-    was_uncommitted: bool = False
-    """The state before the restore had it as an upload without a name, so only a label can show its commit."""
 
 
 class Receipt(Record, frozen=True):

@@ -16,6 +16,7 @@ from costage.model.records import (
     DiscardedResult,
     FailedRecall,
     FileFailure,
+    HistoryGap,
     Maintenance,
     MeasuredCost,
     Output,
@@ -48,6 +49,7 @@ Change = (
     | DiscardedResult
     | FailedRecall
     | FileFailure
+    | HistoryGap
     | Job
     | JobPlan
     | JobStatus
@@ -94,7 +96,6 @@ COUNTER_NAMES = (
     "next_segment_index",
     "emptied_at",
     "recovered_at",
-    "settings_lost_since",
 )
 
 
@@ -130,8 +131,6 @@ class ClusterState:
         """When a broker started without any state."""
         self.recovered_at = 0.0
         """When a broker last continued from an earlier state."""
-        self.settings_lost_since = 0.0
-        """Changes of bans, shares and other settings may be missing from this time until `recovered_at`."""
         self.files = FileTable()
         self.segments: dict[str, CatalogSegment] = {}
         self.stale_catalogs: dict[str, StaleCatalog] = {}
@@ -149,6 +148,7 @@ class ClusterState:
         self.uploads: dict[int, Upload] = {}
         self.receipts: dict[int, Receipt] = {}
         self.recoveries: dict[int, Recovery] = {}
+        self.history_gaps: dict[int, HistoryGap] = {}
         self.removed_contents: dict[int, RemovedContent] = {}
         self.pending_outputs: dict[int, PendingOutput] = {}
         self.outputs: dict[str, Output] = {}
@@ -183,6 +183,7 @@ class ClusterState:
             "Upload": self.uploads,
             "Receipt": self.receipts,
             "Recovery": self.recoveries,
+            "HistoryGap": self.history_gaps,
             "RemovedContent": self.removed_contents,
             "PendingOutput": self.pending_outputs,
             "Output": self.outputs,
@@ -291,11 +292,6 @@ class ClusterState:
                     setattr(self, name, max(getattr(self, name), getattr(change, name)))
 
     @property
-    def is_searching_outputs(self) -> bool:
-        """Whether output names may still lack changes that the reachable block servers know of."""
-        return any(recovery.pending_servers is None for recovery in self.recoveries.values())
-
-    @property
     def may_await_restore(self) -> bool:
         """Whether a backup may yet bring the catalog that the cached pieces belong to."""
         return bool(self.emptied_at) and not any(segment.file_count for segment in self.segments.values())
@@ -305,6 +301,10 @@ class ClusterState:
 
     def is_generation_under_recovery(self, generation: int) -> bool:
         return any(recovery.follows_generation(generation) for recovery in self.recoveries.values())
+
+    def is_generation_lost(self, generation: int) -> bool:
+        ranges = (each for recovery in self.recoveries.values() for each in recovery.list_lost_generations())
+        return any(start <= generation < end for start, end in ranges)
 
     def is_generation_settled(self, generation: int) -> bool:
         """Return whether no later delta can create a replica of `generation`.

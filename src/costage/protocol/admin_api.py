@@ -55,6 +55,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     """The servers that count as up, but whose present disks no agent has compared with the state."""
     has_unexamined_outputs: bool = False
     """Whether `under_replicated_output_count` may be too low."""
+    needs_salvage: bool = False
 
 
 class GetClusterStatus(BrokerRequest[ClusterStatus], frozen=True):
@@ -82,6 +83,16 @@ class ContinueDrain(ChangeRequest[list[str]], frozen=True):
 
     def needs_receipt(self) -> bool:
         return False
+
+
+class FinishSalvage(ChangeRequest[None], frozen=True):
+    """Mark outputs as lost, and end the recoveries of `epochs`, after which unknown pieces are deleted."""
+
+    epochs: tuple[int, ...]
+    lost_file_ids: tuple[int, ...] = ()
+
+    def list_subjects(self) -> list[str]:
+        return []
 
 
 class SetMaintenance(ChangeRequest[list[str]], frozen=True):

@@ -9,11 +9,6 @@ from costage.protocol.block import MAX_LOAD_BLOCK_COUNT, PieceKey, UInt64
 from costage.protocol.capabilities import RequestClass
 from costage.protocol.conditions import Condition, Revision
 
-TOMBSTONE_LIFETIME = 7 * 86400.0
-MARKER_GENERATION_BASE = 1 << 63
-"""A removal marker is a tombstone whose generation is this base plus the fields of its `RemovedContent`.
-
-It applies to every replica at every site. The tombstone of a replica does not, since a move leaves one too."""
 MAX_PIECES_PER_REQUEST = 1000
 MAX_UNDIVIDED_COPY_SIZE = 32 << 20
 """One server copies a file of up to this size alone, without asking the others which blocks they have."""
@@ -83,16 +78,8 @@ class PieceInfo(msgspec.Struct, frozen=True, array_like=True):
     stored_bytes: int
     record: bytes
     """The opaque record of an output; empty for cached files."""
-    label: bytes = b""
-    """The value of the piece's `Label`. Only an inventory has it."""
     revision: Revision | None = None
     """The server's, in the reply to `DescribePieces`."""
-
-
-class Label(msgspec.Struct, frozen=True, array_like=True):
-    key: PieceKey
-    version: float
-    value: bytes
 
 
 class InventoryPage(msgspec.Struct, frozen=True):
@@ -136,42 +123,14 @@ class ListInventory(_Request, frozen=True):
     after_key: PieceKey | None = None
 
 
-class ListTombstones(_Request, frozen=True):
-    """The reply has the next keys, in ascending order, that `DeletePieces` has named recently."""
-
-    after_key: PieceKey | None = None
-    min_generation: UInt64 = 0
-
-
-class ListExpiredMarkers(_Request, frozen=True):
-    """The reply has the next content ids whose removal markers have expired, in the order of their expiry."""
-
-    start_index: Annotated[int, msgspec.Meta(ge=0, lt=1 << 40)] = 0
-
-
-class WriteLabels(_Request, frozen=True):
-    """Durably label the pieces that are not deleted. A label may arrive before its piece.
-
-    The reply lists the keys of the absent pieces.
-    """
-
-    labels: Annotated[list[Label], msgspec.Meta(max_length=MAX_PIECES_PER_REQUEST)]
-
-
-class ReadLabels(_Request, frozen=True):
-    keys: PieceKeys
-
-
 class DescribePieces(_Request, frozen=True):
     keys: PieceKeys
 
 
 class DeletePieces(_Request, frozen=True):
-    """The server refuses later writes to `keys`, also to those that it did not hold."""
+    """Until it restarts, the server refuses later writes to `keys`, also to those that it did not hold."""
 
     keys: PieceKeys
-    keeps_data: bool = False
-    """Only record the tombstones: readers still have the pieces open."""
 
 
 class DeleteBlocks(_Request, frozen=True):
@@ -244,8 +203,4 @@ ManagementRequest = (
     | SetLinkRates
     | CopyFile
     | FetchPiece
-    | ListTombstones
-    | ListExpiredMarkers
-    | WriteLabels
-    | ReadLabels
 )

@@ -1,5 +1,7 @@
 """Requests that copy the control state and the catalog between brokers and agents."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from costage.model.segments import ArchiveFile
@@ -21,15 +23,21 @@ class Position(msgspec.Struct, frozen=True):
         return (self.epoch, self.sequence) < (other.epoch, other.sequence)
 
 
+def find_latest(positions: Iterable[Position]) -> Position:
+    return max(positions, key=lambda position: (position.epoch, position.sequence), default=Position())
+
+
 class PeerStatus(msgspec.Struct, frozen=True):
     position: Position
     is_following: bool
     """Whether the peer receives new deltas, or writes them."""
     missing_segment_count: int
+    archived_position: Position = Position()
+    """The latest in the log archive at the peer's site, if the request asks for it."""
 
 
 class GetPeerStatus(Request[PeerStatus], frozen=True):
-    pass
+    with_archive: bool = False
 
 
 class SnapshotPart(msgspec.Struct, frozen=True):

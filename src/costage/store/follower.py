@@ -18,9 +18,10 @@ from costage.model.errors import CostageError, IntegrityError, ProtocolError, Un
 from costage.model.identity import Identity
 from costage.model.segments import SegmentKind
 from costage.protocol import store_api
+from costage.protocol.capabilities import load_cluster_keys
 from costage.protocol.catalog_api import CatalogVersion, GetCatalogVersion
 from costage.protocol.rpc_server import RequestHandler
-from costage.protocol.store_api import PeerStatus, Position, SnapshotPart
+from costage.protocol.store_api import PeerStatus, Position, SnapshotPart, find_latest
 from costage.store import log
 from costage.store.catalog import open_catalog
 from costage.store.codec import decode_value, encode_value
@@ -30,6 +31,9 @@ from costage.store.environment_mirror import EnvironmentMirror
 from costage.store.environments import ENVIRONMENT_PREFIX
 from costage.store.etcd import CompactedError, KeyValue, connect_etcd, get_prefix_end
 from costage.store.log import LogGapError, LoggedState, LogStatus
+from costage.store.log_archive.client import connect_block_servers
+from costage.store.log_archive.format import get_history_id
+from costage.store.log_archive.reader import ArchiveReader
 from costage.store.namespace import Namespace
 from costage.store.pages import PageSnapshot
 from costage.store.peers import STATUS_TIMEOUT, PeerClient, collect_latest_statuses, connect_peers
@@ -38,6 +42,7 @@ from costage.store.segment_store import SegmentStore
 STALENESS_TIMEOUT = 3.0
 _WATCH_IDLE_TIMEOUT = 3 * log.HEARTBEAT_INTERVAL
 _ETCD_TIMEOUT = 2.0
+_ARCHIVE_TIMEOUT = STATUS_TIMEOUT / 2
 _POLL_INTERVAL = 0.1
 _CORRUPTION_RETRY_INTERVAL = 1.0
 _HEAD_READ_INTERVAL = 0.005
@@ -160,7 +165,7 @@ class StateFollower:
     def resume_following(self) -> None:
         self._follow_task = self._tasks.create_task(self._follow_log())
 
-    async def synchronize(self, timeout: float, *, with_outputs: bool = True) -> None:
+    async def synchronize(self, timeout: float) -> None:
         """Return once the state and the catalog have everything that was committed before the call."""
         # Callers share a read only until it is sent, because an earlier read may miss their commit.
         self._next_head_read = self._next_head_read or asyncio.create_task(self._read_head())
@@ -168,10 +173,9 @@ class StateFollower:
             async with asyncio.timeout(timeout):
                 if head := await asyncio.shield(self._next_head_read):
                     await self.wait_until(lambda: not self.logged.position.precedes(head))
-                    # The block servers may have outlived all control state. The first delta begins their search.
-                    await self.wait_until(lambda: not with_outputs or self.logged.position.sequence > 0)
+                    # The log archive may have outlived all other control state.
+                    await self.wait_until(lambda: self.logged.position.sequence > 0)
                     await self.wait_until(lambda: not self.namespace.get_stale_kinds())
-                    await self.wait_until(lambda: not (with_outputs and self.state.is_searching_outputs))
                     return
         raise UnavailableError(f"{self.process.name} cannot confirm within {timeout:g} s that its state is current")
 
@@ -181,7 +185,7 @@ class StateFollower:
         That takes every agent: any that does not answer may be the only one with a registration.
         """
         if self.is_etcd_reachable:
-            return await self.synchronize(timeout, with_outputs=False)
+            return await self.synchronize(timeout)
         versions = await asyncio.gather(*map(self._fetch_catalog_version, self.peers.peers))
         own = self._build_catalog_version()
         for peer, version in zip(self.peers.peers, versions, strict=True):
@@ -240,8 +244,7 @@ class StateFollower:
             had_outage = time.monotonic() > self._etcd_check_ended_at + STALENESS_TIMEOUT
             if had_outage or self._peer_raft_term != self._lease_check.raft_term:
                 for status in (await collect_latest_statuses(self._config, self.process, self.peers)).values():
-                    if self._peer_position.precedes(status.position):
-                        self._peer_position = status.position
+                    self._peer_position = find_latest([self._peer_position, status.position, status.archived_position])
                 self._peer_raft_term = self._lease_check.raft_term
             self._etcd_checked_at, self._etcd_check_ended_at = started_at, time.monotonic()
 
@@ -291,9 +294,9 @@ class StateFollower:
 
     async def load_from_peer(self, peer: ProcessConfig) -> None:
         _logger.info("loading the control state from %s", peer.name)
-        await self._replace_state(await self.peers.fetch_image(peer))
+        await self.load_image(await self.peers.fetch_image(peer))
 
-    async def _replace_state(self, image: log.Image) -> None:
+    async def load_image(self, image: log.Image) -> None:
         files = self.logged.state.files
         loaded = await asyncio.to_thread(log.load_image, image, files.take_snapshot(files.list_page_indexes()))
         if self.logged.state.observers:
@@ -318,7 +321,7 @@ class StateFollower:
                     await asyncio.sleep(0)
         if status.head != self.logged.position and not status.head.precedes(self.logged.position):
             _logger.info("loading the control state at delta %d from etcd", status.head.sequence)
-            await self._replace_state(await log.read_image(self.etcd, status, self.segments.ensure_segment))
+            await self.load_image(await log.read_image(self.etcd, status, self.segments.ensure_segment))
         if (status.leader, status.heartbeat_revision) != (self.status.leader, self.status.heartbeat_revision):
             self.leader_seen_at = read_at
         self.status, self._confirmed_at = status, read_at
@@ -383,7 +386,17 @@ class StateFollower:
         identity.require_admin()
         missing_count = len(self.state.segments.keys() - self.catalog.segments.keys())
         is_following = self.is_etcd_reachable or self._follow_task.done()
-        return PeerStatus(self.logged.position, is_following, missing_count)
+        archived_position = await self._find_archived_position() if request.with_archive else Position()
+        return PeerStatus(self.logged.position, is_following, missing_count, archived_position)
+
+    async def _find_archived_position(self) -> Position:
+        """The site's block servers may have deltas that its reverted etcd member, broker and agent have lost."""
+        site, state = self.process.site, self.logged.state
+        servers = [server for server in state.servers.values() if server.site == site and server.is_reachable]
+        with connect_block_servers(self._config, site) as pool:
+            content_key = load_cluster_keys(self._config.security_directory).content_key
+            reader = ArchiveReader(pool, servers, content_key, get_history_id(state))
+            return find_latest((await reader.list_positions(_ARCHIVE_TIMEOUT)).values())
 
     async def _read_snapshot(self, identity: Identity, request: store_api.ReadSnapshot) -> SnapshotPart:
         identity.require_admin()

@@ -12,7 +12,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from costage.model.errors import IntegrityError, NotLeaderError, ProtocolError, UnavailableError
-from costage.model.records import MissingNames
+from costage.model.records import StateSource
 from costage.model.segments import Segment
 from costage.model.state import Change, Delta
 from costage.protocol.store_api import Position
@@ -297,14 +297,11 @@ class LogWriter:
             with contextlib.suppress(UnavailableError):
                 await self._etcd.compact(previous_revision)
 
-    async def rewrite_state(self, missing_names: MissingNames = MissingNames.LATEST) -> None:
-        """Atomically replace the content of etcd with the state in memory, which may lack committed deltas.
-
-        Every follower then reloads, and the active broker recovers the missing outputs from the block servers.
-        """
+    async def rewrite_state(self, source: StateSource = StateSource.UNCONFIRMED) -> None:
+        """Atomically replace the content of etcd with the state in memory, which every follower then reloads."""
         state = self._logged.state
         self._logged.detach_from_log()
-        begin_recovery(state, self.epoch, time.time(), missing_names)
+        begin_recovery(state, self.epoch, time.time(), source)
         state.epoch, state.sequence = self.epoch, max(state.sequence, self.head.sequence) + 1
         position = Position(state.epoch, state.sequence, os.urandom(16))
         checkpoint, snapshot = self._logged.take_snapshot(is_full=True)

@@ -42,7 +42,6 @@ from costage.store.archive_searches import ArchiveSearches, Step
 from costage.store.catalog import Catalog, FinishedJob
 from costage.store.file_columns import FileColumns, build_columns
 from costage.store.job_outputs import JobOutputs
-from costage.store.pending_names import PendingNames
 
 MAX_DATASET_FILE_COUNT = 100_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
@@ -135,7 +134,6 @@ class Namespace:
         """Valid only together with `_output_sizes`."""
         self.archive_searches = ArchiveSearches()
         self._job_outputs = JobOutputs(state, self.find_job, self.iterate_outputs)
-        self.pending_names = PendingNames(state, self.get_output, self.get_files, self.is_directory)
         state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
@@ -360,7 +358,6 @@ class Namespace:
         path = normalize_path(request.path)
         if not 1 <= request.limit <= MAX_LISTING_ENTRY_COUNT:
             raise UsageError(f"invalid limit {request.limit}: expected 1 to {MAX_LISTING_ENTRY_COUNT}")
-        (self.pending_names.check_tree if request.is_recursive else self.pending_names.check_children)(path)
         if not (entry := self.stat_path(path)).is_directory:
             return Listing([entry], has_more=False)
         start, end = _get_range(path)
@@ -417,8 +414,7 @@ class Namespace:
                 denial = AccessDeniedError(
                     f"{pattern}: access denied to {identity.user}: the token's scopes do not cover it"
                 )
-            if has_outputs := _may_select_outputs(pattern):
-                self.pending_names.check_tree(root, functools.partial(may_select_path, pattern))
+            has_outputs = _may_select_outputs(pattern)
             matched_paths, searched_directories = [], []
             for file in self._match_pattern(pattern) if has_outputs else archive_search.iterate_matches(pattern):
                 scanned_count += 1

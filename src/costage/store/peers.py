@@ -36,9 +36,9 @@ class PeerClient:
 
         return await self._failover.call(type(request).__name__, call_peer, timeout, hedge_delay=1.0)
 
-    async def get_status(self, peer: ProcessConfig) -> PeerStatus | None:
+    async def get_status(self, peer: ProcessConfig, with_archive: bool = False) -> PeerStatus | None:
         try:
-            status = await self.client.call(peer.address, GetPeerStatus(), timeout=STATUS_TIMEOUT)
+            status = await self.client.call(peer.address, GetPeerStatus(with_archive), timeout=STATUS_TIMEOUT)
         except ProtocolError as error:
             self.protocol_errors[peer.name] = str(error)
             return None
@@ -53,14 +53,14 @@ class PeerClient:
         return {peer: status for peer, status in zip(self.peers, statuses, strict=True) if status}
 
     async def collect_site_statuses(self, own_site: str) -> dict[ProcessConfig, PeerStatus]:
-        """Like `collect_statuses`, but return once `own_site` and a majority of the sites have answered.
+        """Like `collect_statuses`, with the archive's positions, once `own_site` and most sites have answered.
 
         Raise UnavailableError if fewer than half do: the others may have deltas that a reverted etcd member has lost.
         """
 
         async def ask_site(site: str) -> None:
             peers = [peer for peer in self.peers if peer.site == site]
-            replies = await asyncio.gather(*map(self.get_status, peers))
+            replies = await asyncio.gather(*(self.get_status(peer, True) for peer in peers))
             statuses.update((peer, status) for peer, status in zip(peers, replies, strict=True) if status)
 
         def count_answering_sites() -> int:

@@ -1,12 +1,16 @@
-"""Makes a state safe to continue from although committed deltas may be missing at its end."""
+"""Turns a state that may lack committed deltas into one that is safe to continue from."""
 
+from msgspec.structs import replace
+
+from costage.model.jobs import JobState
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
-    MissingNames,
+    HistoryGap,
     Recovery,
     Removal,
     ReplicaRemoval,
     ReplicaState,
+    StateSource,
     UploadState,
 )
 from costage.model.state import ClusterState
@@ -17,12 +21,10 @@ _SKIPPED_JOB_COUNT = 1_000_000
 _SKIPPED_LAYOUT_COUNT = 10_000
 
 
-def begin_recovery(
-    state: ClusterState, epoch: int, now: float, missing_names: MissingNames = MissingNames.LATEST
-) -> None:
+def begin_recovery(state: ClusterState, epoch: int, now: float, source: StateSource = StateSource.UNCONFIRMED) -> None:
     now = max(now, state.time)
     first_lost_generation, lost_since = state.next_generation, state.time
-    # Whatever is in progress may have been committed, so its abort must not tombstone its pieces.
+    # Whatever is in progress may have been committed, so its abort must not delete its pieces.
     for restripe in [each for each in state.restripes.values() if each.replica.state is ReplicaState.FILLING]:
         first_lost_generation = min(first_lost_generation, restripe.generation)
         state.apply(Removal("Restripe", restripe.generation))
@@ -42,8 +44,34 @@ def begin_recovery(
         next_generation=max(state.next_generation, int(now * _GENERATIONS_PER_SECOND)),
         next_job_id=state.next_job_id + has_history * _SKIPPED_JOB_COUNT,
         next_layout_id=state.next_layout_id + has_history * _SKIPPED_LAYOUT_COUNT,
-        missing_names=missing_names,
+        needs_salvage=source is StateSource.BACKUP,
     )
     state.apply(recovery)
-    state.settings_lost_since = max(state.settings_lost_since, state.time)
+    if source is StateSource.CONFIRMED:
+        state.apply(Removal("Recovery", epoch))
+    elif has_history:
+        state.apply(HistoryGap(epoch, state.time, now))
     state.time = now
+
+
+def fail_unfinished_jobs(state: ClusterState, source_name: str) -> None:
+    """They may have run since, and a job must not run twice unless its user asks for that."""
+    for job_id in list(state.job_plans):
+        state.apply(Removal("JobPlan", job_id))
+        state.apply(Removal("TaskGrant", job_id))
+    for status in list(state.job_statuses.values()):
+        if not status.state.is_final:
+            reason = f"the cluster was restored from {source_name} in which the job was {status.state}"
+            state.apply(
+                replace(status, state=JobState.FAILED, reason_code="restored", reason=reason, ended_at=state.time)
+            )
+
+
+def includes_state(state: ClusterState, earlier: ClusterState) -> bool:
+    """Return whether `state` has resulted from `earlier`."""
+    return (
+        state.sequence > 0
+        and state.emptied_at == earlier.emptied_at
+        and state.time >= earlier.time
+        and not any(gap.started_at < earlier.time < gap.ended_at for gap in state.history_gaps.values())
+    )

@@ -45,19 +45,6 @@ class ServerAdmin:
     async def list_inventory(self, after_key: PieceKey | None = None) -> block_admin.InventoryPage:
         return await self._send_request(block_admin.ListInventory(after_key), block_admin.InventoryPage)
 
-    async def list_tombstones(self, after_key: PieceKey | None = None, min_generation: int = 0) -> list[PieceKey]:
-        return await self._send_request(block_admin.ListTombstones(after_key, min_generation), list[PieceKey])
-
-    async def list_expired_markers(self, start_index: int) -> list[int]:
-        return await self._send_request(block_admin.ListExpiredMarkers(start_index), list[int])
-
-    async def write_labels(self, labels: list[block_admin.Label]) -> list[PieceKey]:
-        """Return the keys of those of `labels` whose pieces the server lacks."""
-        return await self._send_request(block_admin.WriteLabels(labels), list[PieceKey])
-
-    async def read_labels(self, keys: list[PieceKey]) -> list[block_admin.Label]:
-        return await self._send_request(block_admin.ReadLabels(keys), list[block_admin.Label])
-
     async def describe_pieces(self, keys: Sequence[PieceKey]) -> list[PieceInfo]:
         """Return those of `keys` that the server holds."""
         pieces = []
@@ -66,13 +53,9 @@ class ServerAdmin:
         return pieces
 
     async def delete_pieces(self, keys: Sequence[PieceKey]) -> None:
-        """Delete durably. The server refuses later writes to `keys`."""
+        """Delete durably. Until it restarts, the server refuses later writes to `keys`."""
         for batch in _split_keys(keys):
             await self._send_request(block_admin.DeletePieces(batch), type(None))
-
-    async def record_tombstones(self, keys: Sequence[PieceKey]) -> None:
-        for batch in _split_keys(keys):
-            await self._send_request(block_admin.DeletePieces(batch, keeps_data=True), type(None))
 
     async def delete_blocks(self, pieces: list[tuple[PieceKey, list[int]]], revision: Revision | None) -> None:
         await self._send_request(block_admin.DeleteBlocks(pieces, Condition(revision=revision)), type(None))

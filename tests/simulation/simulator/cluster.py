@@ -1,4 +1,4 @@
-"""One run: a cluster, a workload and faults drawn from a seed, then convergence without faults, then a restore."""
+"""One run: a cluster, a workload and faults drawn from a seed, then convergence without faults."""
 
 import functools
 import math
@@ -24,7 +24,6 @@ from tests.simulation.simulator.invariants.reservations import ReservationChecke
 from tests.simulation.simulator.kernel import Kernel, Process
 from tests.simulation.simulator.movers import Mover
 from tests.simulation.simulator.network import Network
-from tests.simulation.simulator.restores import check_restore
 from tests.simulation.simulator.servers import BlockServer
 from tests.simulation.simulator.topology import build_server_config, draw_config, draw_files
 from tests.simulation.simulator.workload import Workload
@@ -130,9 +129,6 @@ class Cluster:
         for output in self.state.outputs.values():
             self.workload.start_action(functools.partial(_read_output, output), output.owner)
         self.wait_for_convergence()
-        generator = self.kernel.random
-        early_names = generator.sample(list(self.servers), generator.randint(0, len(self.servers)))
-        check_restore(self, generator.randint(1, len(self.etcd.deltas)), early_names)
         return f"{self.etcd.digest.hexdigest()[:16]} {self.kernel.now} {self.kernel.random.random()}"
 
     def wait_for_convergence(self):

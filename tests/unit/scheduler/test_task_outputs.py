@@ -29,7 +29,6 @@ from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
 from costage.protocol.service_api import AgentReport, JobReport
 from costage.protocol.upload_api import CommitUpload, FinishTask, ReserveUpload, UploadSpec
 from costage.protocol.user_api import RemoveOutput, RenameOutput
-from costage.store.backup import keep_present_reruns
 
 USER = Identity("demo")
 ROOT = "/outputs/demo"
@@ -387,19 +386,6 @@ def test_retry_reruns_a_finished_task_whose_output_is_gone(model, name, new_name
     assert model.get_job(1).completed_task_count == 1
 
 
-def test_retry_after_a_restore_reruns_a_task_whose_output_was_removed_since_the_backup(model):
-    attempt = Attempt(model)
-    path = attempt.save_file("1/0/result", task_index=0).path
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
-    saved_status = model.state.job_statuses[1]
-    call_as_user(attempt).call(RemoveOutput(path))
-    present = Mock(jobs=dict(model.state.jobs), job_statuses=dict(model.state.job_statuses))
-    model.core.context.apply(saved_status)
-    keep_present_reruns(model.state, present)
-    assert model.call(RetryJob("1"), USER).completed_task_count == 0
-
-
 @pytest.mark.parametrize(("name", "is_removed_first"), [("1/sums", False), ("1/sums", True), ("sums", True)])
 def test_finished_task_does_not_append_again_to_the_users_copy_of_a_shared_file(model, name, is_removed_first):
     attempt = Attempt(model)
@@ -635,9 +621,7 @@ def test_retry_of_a_completed_job_after_a_restore_does_not_repeat_an_append(mode
     model.sites["east"].runs.clear()
     attempt.report_state(JobState.COMPLETED)
     append_to_output(call_as_user(attempt), "rows")
-    present = Mock(jobs=dict(model.state.jobs), job_statuses=dict(model.state.job_statuses))
-    model.core.context.apply(saved_status)
-    keep_present_reruns(model.state, present)
+    model.core.context.apply(replace(saved_status, was_completed=True))  # As release 0.3's restore has stored it.
     model.call(RetryJob("1"), USER)
     with pytest.raises(ConflictError, match="would count twice"):
         append_to_output(Attempt(model), "rows", 0)
@@ -685,30 +669,6 @@ def test_repetition_looks_up_the_remaining_archive_paths_together(model, archive
     assert resolve_dataset.call_count <= 2
 
 
-def restore_job(model, *saved_records):
-    present = Mock(jobs=dict(model.state.jobs), job_statuses=dict(model.state.job_statuses))
-    for record in saved_records:
-        model.core.context.apply(record)
-    keep_present_reruns(model.state, present)
-
-
-def test_task_does_not_extend_a_checkpoint_after_a_restore_has_undone_its_exclusion(create_model):
-    model = create_model({"a": 4})
-    model.submit("/data/a", worker_count=2, runtime=1000, is_resumable=True)
-    attempt = Attempt(model)
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
-    saved_records = model.state.jobs[1], model.state.job_statuses[1]
-    model.call(RetryJob("1", exclude=("/data/a/0003",)), USER)
-    (attempt := Attempt(model)).save_file("rows", task_index=1)
-    model.sites["east"].runs.clear()
-    attempt.report_state(JobState.FAILED, failed_worker_indexes=(1,))
-    restore_job(model, *saved_records)
-    model.call(RetryJob("1"), USER)
-    with pytest.raises(TaskOverwriteError, match="count twice"):
-        append_to_output(Attempt(model), "rows", 1)
-
-
 def test_completed_job_extends_a_repaired_copy_after_a_restore_only_if_it_is_resumable(model):
     attempt = Attempt(model)
     saved_status = replace(model.state.job_statuses[1], state=JobState.FAILED, ended_at=model.now)
@@ -716,7 +676,9 @@ def test_completed_job_extends_a_repaired_copy_after_a_restore_only_if_it_is_res
     append_to_output(attempt, "rows", 0)
     model.sites["east"].runs.clear()
     attempt.report_state(JobState.COMPLETED)
-    restore_job(model, saved_status)
+    # As release 0.3's restore has stored it.
+    appending_tasks = model.state.job_statuses[1].appending_tasks
+    model.core.context.apply(replace(saved_status, was_completed=True, appending_tasks=appending_tasks))
     with pytest.raises(ConflictError, match="--resumable"):
         model.call(RetryJob("1"), USER)
     call_as_user(attempt).save_file("rows", overwrite=True)

@@ -148,7 +148,9 @@ def _check_sites(overview: Overview, status: ClusterStatus) -> Iterator[Problem]
 
 
 def _check_outputs(status: ClusterStatus) -> Iterator[Problem]:
-    if status.unsearched_servers is not None:
+    if status.needs_salvage:
+        yield Problem("restore", "salvage", "the control state may lack outputs: run `costage admin salvage`")
+    elif status.unsearched_servers is not None:
         yield Problem("restore", "search", "the broker is searching the block servers for outputs that its state lacks")
     for name in status.unsearched_servers or ():
         yield Problem(

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import heapq
 import itertools
 import logging
 import math
@@ -10,12 +9,11 @@ import os
 import re
 import secrets
 import shutil
-import stat
-import struct
 import tempfile
 import threading
 import time
 import weakref
+from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -29,7 +27,7 @@ from costage.model.errors import AccessDeniedError, CostageError, IntegrityError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_stored_size
 from costage.model.striping.tags import TaggedBlock, count_pages, verify_block
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
-from costage.protocol.block_admin import MARKER_GENERATION_BASE, TOMBSTONE_LIFETIME, PieceInfo
+from costage.protocol.block_admin import PieceInfo
 
 logger = logging.getLogger(__name__)
 
@@ -40,9 +38,8 @@ _MAX_QUARANTINED_FRACTION = 0.05
 """Of a repaired piece's blocks. It is within `_CAPACITY_SLACK`, and spares a large piece a rewrite for one block."""
 _FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _MEDIUM_ERRNOS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
-_KEEPS_DATA_BIT = stat.S_ISVTX
-"""In the mode of a tombstone whose piece still has readers, and may be repaired. A mode takes no disk space."""
-_CONTENT_ID = struct.Struct("<Q")
+_MAX_DELETED_KEY_COUNT = 50_000
+"""A write that arrives after so many further deletions leaves a piece, which the agent's next audit deletes."""
 PROBE_INTERVAL = 10.0
 """The page cache can hide a failed disk. A probe takes about five seeks, which is 0.6% of a hard disk's time."""
 
@@ -103,8 +100,7 @@ class PieceStore:
         self._label_path = directory / "disk.json"
         self._pieces_directory = directory / "pieces"
         self._incoming_directory = directory / "incoming"
-        self._deleted_directory = directory / "deleted"
-        self._expired_markers_path = directory / "expired-markers"
+        self._deleted_keys: OrderedDict[PieceKey, None] = OrderedDict()
         self._condition = threading.Condition()
         self._locked_keys: set[PieceKey] = set()
         self._open_pieces: dict[PieceKey, PieceFile] = {}
@@ -179,7 +175,7 @@ class PieceStore:
         with self._guard_write(write), self._lock_piece(write.key):
             if block_count != write.block_count:
                 raise ProtocolError(f"commit of {block_count} blocks to {write.key}, but {write.block_count} arrived")
-            self._check_tombstone(write.key)
+            self._check_deletion(write.key)
             incoming = self._open_incoming(write)
             try:
                 piece = self._load_piece(write.key)
@@ -225,23 +221,18 @@ class PieceStore:
             with contextlib.suppress(OSError):  # The next start removes what a failing disk keeps.
                 os.unlink(write.path)
 
-    def delete_pieces(self, keys: Sequence[PieceKey], keeps_data: bool = False) -> None:
+    def delete_pieces(self, keys: Sequence[PieceKey]) -> None:
         try:
             for key in keys:
                 with self._lock_piece(key):
-                    # Unlinking first frees the space and the inode that the tombstone needs on a full disk.
-                    if not keeps_data:
-                        (self._pieces_directory / str(key)).unlink(missing_ok=True)
-                        self._update_piece(key, None)
-                    tombstone_path = self._deleted_directory / str(key)
-                    tombstone_path.touch(0o600 | (_KEEPS_DATA_BIT if keeps_data else 0))
-                    if not keeps_data and not self.has_tombstone(key):
-                        tombstone_path.chmod(0o600)
+                    (self._pieces_directory / str(key)).unlink(missing_ok=True)
+                    self._update_piece(key, None)
+                    self._deleted_keys[key] = None
             with self._condition:
-                deleted_keys = set(() if keeps_data else keys)
                 for write in self._open_writes:
-                    write.is_deleted |= write.key in deleted_keys
-            sync_directory(self._deleted_directory)
+                    write.is_deleted |= write.key in self._deleted_keys
+                while len(self._deleted_keys) > _MAX_DELETED_KEY_COUNT:
+                    self._deleted_keys.popitem(last=False)
             sync_directory(self._pieces_directory)
         except OSError as error:
             raise _convert_error(error, "delete pieces") from error
@@ -358,50 +349,17 @@ class PieceStore:
                 return
             self.require_readable_disk()
 
-    def list_tombstones(self, after_key: PieceKey | None, limit: int, min_generation: int = 0) -> list[PieceKey]:
-        try:
-            names = os.listdir(self._deleted_directory)
-        except OSError as error:
-            raise _convert_error(error, "list the tombstones") from error
-        keys = (key for key in map(parse_piece_name, names) if key and key.generation >= min_generation)
-        return heapq.nsmallest(limit, (key for key in keys if after_key is None or key > after_key))
-
-    def expire_tombstones(self) -> None:
-        """Keep the content ids of removal markers: only they tell a restore that an absent output is not lost."""
-        markers = []
-        with os.scandir(self._deleted_directory) as entries:
-            for entry in entries:
-                if time.time() - entry.stat().st_ctime > TOMBSTONE_LIFETIME:
-                    if (key := parse_piece_name(entry.name)) and key.generation >= MARKER_GENERATION_BASE:
-                        markers.append(key)
-                    else:
-                        os.unlink(entry)
-        if markers:
-            with self._expired_markers_path.open("ab") as file:
-                file.truncate(file.tell() - file.tell() % _CONTENT_ID.size)  # A crash may have left a partial entry.
-                file.writelines(_CONTENT_ID.pack(key.content_id) for key in markers)
-                file.flush()
-                os.fsync(file.fileno())
-            sync_directory(self.directory)
-            for key in markers:
-                (self._deleted_directory / str(key)).unlink()
-
-    def list_expired_markers(self, start_index: int, limit: int) -> list[int]:
-        try:
-            with self._expired_markers_path.open("rb") as file:
-                file.seek(start_index * _CONTENT_ID.size)
-                data = file.read(limit * _CONTENT_ID.size)
-        except FileNotFoundError:
-            return []
-        except OSError as error:
-            raise _convert_error(error, "list the expired markers") from error
-        return [each for (each,) in _CONTENT_ID.iter_unpack(data[: len(data) - len(data) % _CONTENT_ID.size])]
+    def remove_obsolete_files(self) -> None:
+        """Up to version 0.3, a recovery of the control state read labels, tombstones and markers."""
+        for name in ("labels", "deleted"):
+            shutil.rmtree(self.directory / name, ignore_errors=True)
+        (self.directory / "expired-markers").unlink(missing_ok=True)
 
     def _load_directory(self) -> None:
         if not (self._label_path.exists() and self._pieces_directory.exists()):
             create_directory(self.directory)
             write_file(self._label_path, msgspec.json.encode(_DiskLabel(FORMAT_VERSION, secrets.token_hex(8))))
-        for directory in (self._pieces_directory, self._incoming_directory, self._deleted_directory):
+        for directory in (self._pieces_directory, self._incoming_directory):
             create_directory(directory)
         try:
             label = msgspec.json.decode(self._label_path.read_bytes(), type=_DiskLabel)
@@ -473,21 +431,15 @@ class PieceStore:
     def _get_piece_path(self, key: PieceKey) -> str:
         return f"{self._pieces_directory}/{key}"  # `pathlib` would take as long as the system calls.
 
-    def has_tombstone(self, key: PieceKey) -> bool:
-        """Return whether the piece was deleted with its data, so that it accepts no write."""
-        with contextlib.suppress(OSError):
-            return not os.stat(f"{self._deleted_directory}/{key}").st_mode & _KEEPS_DATA_BIT
-        return False
-
-    def _check_tombstone(self, key: PieceKey) -> None:
-        if self.has_tombstone(key):
+    def _check_deletion(self, key: PieceKey) -> None:
+        if key in self._deleted_keys:
             raise PieceDeletedError(f"piece {key} was deleted")
 
     def _open_incoming(self, write: PendingWrite) -> PieceFile:
         if write.file is None:
             with self._condition:
                 self._open_writes.add(write)
-            self._check_tombstone(write.key)
+            self._check_deletion(write.key)
             write.path = f"{self._incoming_directory}/{next(self._write_numbers)}"
             write.file = PieceFile(write.path, write.key, create=True)
         return write.file

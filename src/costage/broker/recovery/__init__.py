@@ -1,1 +1,1 @@
-"""Rebuilds from the block servers what the control state has lost."""
+"""Archives the control log, and continues after its loss."""

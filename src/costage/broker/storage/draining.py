@@ -66,8 +66,8 @@ class DrainMonitor:
             if name not in servers:
                 raise UsageError(f"unknown block server {name!r}")
         for name in request.servers:
-            if servers[name].is_draining != request.is_draining or servers[name].may_be_resumed:
-                self._context.apply(replace(servers[name], is_draining=request.is_draining, may_be_resumed=False))
+            if servers[name].is_draining != request.is_draining:
+                self._context.apply(replace(servers[name], is_draining=request.is_draining))
                 self._changed_at, self._changed_sequence = now, self._context.next_sequence
         return self.continue_drain(now, identity, ContinueDrain(request.servers)) if request.is_draining else []
 
@@ -75,6 +75,8 @@ class DrainMonitor:
         identity.require_admin()
         if resumed_names := sorted(set(request.servers) - self._context.servers.draining):
             raise ConflictError(f"the drain has ended: another command resumed {', '.join(resumed_names)}")
+        if any(recovery.needs_salvage for recovery in self._context.state.recoveries.values()):
+            return ["the servers may have outputs that the control state lacks: run `costage admin salvage`"]
         if self._context.state.recoveries:
             # The servers may hold outputs that have no record yet.
             names = ", ".join(self._context.state.list_unsearched_servers())

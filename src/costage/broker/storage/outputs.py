@@ -48,12 +48,6 @@ MAX_DATASET_SPEC_SIZE = 500_000
 _DATASET_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@+-]{0,254}")
 
 
-def get_fallback_path(owner: str, content_id: int, path: str) -> str:
-    """Return where a recovery keeps an output that does not get the name `path`."""
-    prefix = f"recovered-{content_id:016x}-"
-    return f"{OUTPUT_ROOT}/{owner}/{prefix}{posixpath.basename(path).removeprefix(prefix)[:200]}"
-
-
 def survives_replacement(output: Output, writer: Identity | Upload) -> bool:
     """A retry never deletes what an earlier attempt has saved."""
     return writer.job_id is not None and output.job_id == writer.job_id and output.attempt < writer.attempt
@@ -93,7 +87,6 @@ class OutputNames:
         }
 
     def check_name(self, identity: Identity, path: str, overwrite: bool) -> Output | None:
-        self._context.namespace.pending_names.check_path(path)
         if existing := check_output_name(self._context.namespace, self._context.state, identity, path, overwrite):
             self._require_unused([existing])
         return existing
@@ -169,24 +162,14 @@ class OutputNames:
 
     def _move_output(self, now: float, output: Output, new_path: str) -> None:
         self._context.apply(replace(output, path=new_path, renamed_at=now))
-        self._release_path(now, output.path)
-
-    def _release_path(self, now: float, path: str) -> None:
-        context = self._context
-        context.remove_record(Output, path)
-        # An open search would give the free path to a version that lost it. A later naming time prevents that.
-        for label in [each.label for each in context.state.pending_outputs.values() if each.label]:
-            if posixpath.commonpath([path, label.path]) in (path, label.path):
-                loser = context.namespace.get_output(get_fallback_path(label.owner, label.content_id, label.path))
-                if loser:
-                    context.apply(replace(loser, renamed_at=now))
+        self._context.remove_record(Output, output.path)
 
     def discard_output(self, now: float, output: Output, cause: str) -> None:
         self._require_unused([output])
         self._delete_output(now, output, cause)
 
     def _delete_output(self, now: float, output: Output, cause: str) -> None:
-        self._release_path(now, output.path)
+        self._context.remove_record(Output, output.path)
         self._context.record_output_deletion(output, cause)
         self._context.delete_replicas(output.file_id)
 
@@ -251,7 +234,6 @@ class OutputNames:
         path = normalize_path(request.path)
         # The WLCG profile lets `storage.create` rename, so that an upload can use a temporary name.
         identity.require_write(path, modify=isinstance(request, RemoveOutput))
-        self._context.namespace.pending_names.check_path(path)
         self._context.namespace.get_file(path)
         self.check_version(path, request.expected_content_id)
         output = self._context.namespace.get_output(path)

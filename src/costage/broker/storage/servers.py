@@ -102,7 +102,6 @@ class ServerMonitor:
             state if heartbeat.is_reconciled or stayed_up else ServerState.UNREACHABLE,
             host=heartbeat.host or (old.host if old else ""),
             is_draining=old is not None and old.is_draining,
-            may_be_resumed=old is not None and old.may_be_resumed,
             # The first error is kept, since each failed write has another text.
             write_error=heartbeat.write_error and ((old and old.write_error) or heartbeat.write_error),
             inventory_id=heartbeat.inventory_id if heartbeat.is_reconciled else old.inventory_id if old else "",

@@ -12,7 +12,6 @@ from costage.broker.storage.durability import choose_output_layouts, get_output_
 from costage.broker.storage.outputs import (
     OutputNames,
     find_first_run,
-    get_fallback_path,
     has_equal_bytes,
     survives_replacement,
 )
@@ -119,11 +118,9 @@ class UploadManager:
         if upload is None:
             fields = content_id, state.next_file_id, path, identity.user, spec.size, UploadState.OPEN, now
             upload = Upload(*fields, identity.job_id, attempt=identity.attempt, is_staged=spec.is_staged)
-            output, removed = self._context.namespace.get_output(path), state.removed_contents.get(content_id)
+            output = self._context.namespace.get_output(path)
             if output and output.content_id == content_id:
                 return replace(upload, file_id=output.file_id, state=UploadState.COMMITTED, output=output)
-            if removed and removed.committed_at:
-                return replace(upload, state=UploadState.COMMITTED, updated_at=float(removed.committed_at))
             return upload
         if (upload.path, upload.size) != (path, spec.size):
             raise ConflictError(f"{path}: upload {spec.upload_id} was opened for {upload.size} bytes at {upload.path}")
@@ -132,20 +129,9 @@ class UploadManager:
         return upload
 
     def _require_record(self, now: float, upload: Upload, spec: UploadSpec) -> None:
-        """A recovery drops the records of open uploads, and keeps their pieces as a file with a fallback name.
-
-        That file owns the content id, so the client must save again under another one.
-        """
-        if upload.content_id in self._open_uploads:
-            return
-        context = self._context
-        spare = context.namespace.get_output(get_fallback_path(upload.owner, upload.content_id, upload.path))
-        if spare and spare.content_id == upload.content_id and not (spare.renamed_at or context.state.recoveries):
-            # If the version that it extends is gone, it may have the only copy of those bytes.
-            with contextlib.suppress(ConflictError):
-                self._names.check_version(upload.path, spec.expected_content_id)
-                self._names.discard_output(now, spare, "its writer saves it again")
-        raise UploadExpiredError(f"{upload.path}: upload {spec.upload_id} is no longer open")
+        """A recovery drops the records of open uploads, so the client must save again under another id."""
+        if upload.content_id not in self._open_uploads:
+            raise UploadExpiredError(f"{upload.path}: upload {spec.upload_id} is no longer open")
 
     @contextlib.contextmanager
     def _abort_on_refusal(self, now: float, upload: Upload) -> Iterator[None]:
@@ -159,7 +145,6 @@ class UploadManager:
 
     def _check_replacement(self, identity: Identity, path: str, spec: UploadSpec) -> Output | None:
         """Raise unless the upload may get the name `path`; return the output that it would replace."""
-        self._context.namespace.pending_names.check_path(path)
         self._names.check_version(path, spec.expected_content_id)
         existing = self._context.namespace.get_output(path)
         is_equal = bool(existing and identity.job_id and has_equal_bytes(existing, spec))

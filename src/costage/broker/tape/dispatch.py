@@ -13,7 +13,6 @@ from costage.model.records import (
     FailedRecall,
     FileFailure,
     FileInfo,
-    MissingNames,
     Recall,
     RecallCause,
     RecallCompletion,
@@ -159,19 +158,7 @@ class RecallDispatcher:
             if (recall := self._recalls.get(file_id)) and recall.mover == report.mover and not recall.cause:
                 self._context.apply(replace(recall, cause=RecallCause.COPIES_LOST))
 
-    def _may_find_replicas(self) -> bool:
-        """Return whether a recovery has yet to list a server that is not lost, and whose replicas it does not know."""
-        state = self._context.state
-        for recovery in [recovery for recovery in state.recoveries.values() if recovery.lost_since]:
-            known_names = state.maintenances if recovery.missing_names is MissingNames.NONE else ()
-            names = recovery.pending_servers
-            if names is None or set(names).difference(self._context.servers.lost, known_names):
-                return True
-        return False
-
     def _assign_recalls(self, now: float, report: MoverReport) -> None:
-        if self._may_find_replicas():
-            return
         mover, config = report.mover, self._context.config.tape
         queues = self._tape.list_queues()
         drives = self._tape.get_drives(now)
@@ -239,7 +226,7 @@ class RecallDispatcher:
         for file_id in [key for key, file in queue.files.items() if self._eligibility.is_eligible(now, mover, file)]:
             recall = self._recalls[file_id]
             if recall.mover is None and (recall.cause or file_id not in self._stager.withdrawn_ids):
-                # The state may lack an earlier recall, of which the recovery has then found no replica.
+                # The state may lack an earlier recall.
                 may_repeat = recall.requested_at < recovered_at + self._context.config.recall_window
                 failed_recall = self._context.state.failed_recalls.get(file_id)
                 cause = recall.cause or (failed_recall.cause if failed_recall else None)

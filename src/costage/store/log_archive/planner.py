@@ -6,7 +6,7 @@ A server counts only for a complete copy: an image, every later delta, and the s
 import itertools
 import math
 from collections import defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -89,13 +89,20 @@ class _Copy:
 class ArchivePlanner:
     """Call `take_commands` after every event, and at `get_wakeup_time`. Each server runs one command at a time."""
 
-    def __init__(self, now: float, servers: Mapping[str, Server], deltas: Sequence[CommittedDelta]) -> None:
+    def __init__(
+        self,
+        now: float,
+        servers: Mapping[str, Server],
+        deltas: Sequence[CommittedDelta],
+        list_configured_sites: Callable[[], set[str]],
+    ) -> None:
         """`deltas` are the latest ones, at least one. `servers` is the state's table, and may change."""
         self.archived_sequence = 0
         """Synced at two sites, or at two servers of a cluster with one site."""
         self.stored_sequence = 0
         """The same, unless the servers of at most one site answer. It is then what those servers have synced."""
         self._servers = servers
+        self._list_configured_sites = list_configured_sites
         self._deltas = deque(deltas)
         self._retained_size = sum(len(delta.data) for delta in deltas)
         self._started_at, self._next_selection_time = now, now
@@ -250,8 +257,8 @@ class ArchivePlanner:
             servers = [server for site in answering_sites for server in self._sites[site]]
             count = min(COPIES_PER_SITE, sum(self._is_answering(now, server) for server in servers))
             stored = sorted(sequences[answering_sites[0]], reverse=True)[count - 1 :][:1] if count else [head]
-            sites = {server.site for server in self._servers.values() if not server.is_decommissioned}
-            archived += stored if count and sites <= set(answering_sites) else []
+            # A recovery asks the configured servers, so a site that is only drained or lost still counts.
+            archived += stored if count and self._list_configured_sites() <= set(answering_sites) else []
         self.archived_sequence = max([self.archived_sequence, *archived])
         self.stored_sequence = max([self.stored_sequence, self.archived_sequence, *stored])
         while self._requests and self._requests[0][0] <= self.archived_sequence:

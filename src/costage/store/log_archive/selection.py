@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 from costage.model.placement import OUTPUT_SITE_COUNT
+from costage.protocol.store_api import Position, find_latest
 from costage.store.log_archive.format import LogFile, Tip, parse_history_id
 
 
@@ -34,6 +35,13 @@ class ChainSelector:
     def list_holders(self) -> list[str]:
         return [name for name, logs in self._logs.items() if logs]
 
+    def get_site_positions(self) -> dict[str, Position]:
+        positions: dict[str, Position] = {}
+        for name, logs in self._logs.items():
+            site, tips = self._server_sites[name], filter(None, logs.values())
+            positions[site] = find_latest([positions.get(site, Position()), *(tip.position for tip in tips)])
+        return positions
+
     def list_awaited_servers(self) -> list[str]:
         """Return the silent servers, if an acknowledged delta may be only on them."""
         sites = set(self._server_sites.values())
@@ -48,13 +56,13 @@ class ChainSelector:
             is_sufficient = bool(is_surveyed) and not self.has_pieces
         return [] if is_sufficient else silent_names
 
-    def get_latest_log(self) -> tuple[str, str] | None:
+    def get_latest_log(self, *, only_read: bool = False) -> tuple[str, str] | None:
         """Return the server and the name of the longest chain of the highest epoch."""
         ranks = [
             (tip.position.epoch, tip.position.sequence, (server_name, name) in self._read_logs, server_name, name)
             for server_name, logs in self._logs.items()
             for name, tip in logs.items()
-            if tip
+            if tip and (not only_read or (server_name, name) in self._read_logs)
         ]
         return max(ranks)[-2:] if ranks else None
 

@@ -1,6 +1,4 @@
-"""Finds the layout of a replica from the blocks that the servers hold."""
-
-from collections.abc import Iterable
+"""Infers the layout of a replica from the blocks that the servers hold."""
 
 from costage.model.striping.domains import MAX_SERVER_COUNT
 from costage.model.striping.geometry import MAX_DATA_COUNT, Layout, count_blocks, get_parity_index
@@ -8,27 +6,6 @@ from costage.model.striping.health import Holding
 
 HeldBlocks = dict[str, set[int]]
 """The block numbers of each piece of one replica, by server."""
-
-
-def is_piece_in_layout(layout: Layout, content_id: int, server_name: str, block_numbers: list[int]) -> bool:
-    return all(
-        layout.get_column(number) < len(layout.rows[0]) and layout.get_server(content_id, number) == server_name
-        for number in block_numbers
-    )
-
-
-def find_layout(layouts: Iterable[Layout], content_id: int, size: int, held: HeldBlocks) -> Layout | None:
-    """Return one of `layouts` under which the `held` blocks are a readable replica."""
-    if not held or sum(map(len, held.values())) < count_blocks(size):
-        return None
-    degraded_layout = None
-    for layout in sorted(layouts, key=lambda layout: -layout.parity_count):
-        pieces = layout.map_blocks(content_id, size)
-        if not (deviating := {name for name, numbers in pieces.items() if held.get(name) != set(numbers)}):
-            return layout
-        if layout.is_readable(content_id, size, deviating):
-            degraded_layout = layout
-    return degraded_layout
 
 
 def infer_holdings(site: str, content_id: int, size: int, held: HeldBlocks) -> list[Holding]:

@@ -7,6 +7,7 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
+from costage.model.config import ServerConfig
 from costage.model.errors import CostageError, NotLeaderError, UnavailableError
 from costage.model.jobs import Job
 from costage.model.records import Recall
@@ -71,11 +72,13 @@ class LogArchiver:
         pool: ConnectionPool,
         content_key: bytes,
         get_time: Callable[[], float],
+        load_servers: Callable[[], Sequence[ServerConfig]],
     ) -> None:
         self._follower = follower
         self._state = state = follower.state
         self._pool = pool
         self._get_time = get_time
+        self._list_configured_sites = lambda: {server.site for server in load_servers()}
         self._copies = CopyWriter(
             ArchiveCodec(content_key),
             get_history_id(state),
@@ -148,7 +151,9 @@ class LogArchiver:
         """Call this after the term's first commit."""
         try:
             deltas = await self._read_earlier_deltas() + self._early_deltas
-            self._planner = plan = ArchivePlanner(self._get_time(), self._state.servers, deltas)
+            self._planner = plan = ArchivePlanner(
+                self._get_time(), self._state.servers, deltas, self._list_configured_sites
+            )
             self._early_deltas = []
             async with asyncio.TaskGroup() as tasks:
                 while True:

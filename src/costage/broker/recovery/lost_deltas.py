@@ -1,0 +1,109 @@
+"""The first step of a term: if etcd lacks committed deltas, rewrites it from a peer or from the log archive."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Callable, Sequence
+
+from costage.broker.election import Election
+from costage.model.config import ServerConfig
+from costage.model.errors import NotLeaderError, UnavailableError
+from costage.model.records import StateSource
+from costage.protocol.log_archive import Fence
+from costage.store.follower import StateFollower
+from costage.store.log_archive.copies import list_segment_ids
+from costage.store.log_archive.format import Chain
+from costage.store.log_archive.reader import ArchiveReader
+from costage.store.log_writer import LogWriter
+from costage.store.recovery import fail_unfinished_jobs
+from costage.transfer.pool import ConnectionPool
+
+_RETRY_INTERVAL = 0.25
+
+_logger = logging.getLogger(__name__)
+
+
+class DeltaRecovery:
+    def __init__(
+        self,
+        follower: StateFollower,
+        election: Election,
+        writer: LogWriter,
+        load_servers: Callable[[], Sequence[ServerConfig]],
+    ) -> None:
+        self._follower = follower
+        self._election = election
+        self._writer = writer
+        self._load_servers = load_servers
+        self.obstacle = ""
+        """Why the recovery waits."""
+
+    async def recover_deltas(self, pool: ConnectionPool, content_key: bytes) -> None:
+        follower, writer = self._follower, self._writer
+        peer, archived_position = await self._election.find_latest_positions()
+        if peer:
+            await follower.load_from_peer(peer)
+        # An empty log is no proof of a new cluster: the block servers may have outlived all control state.
+        if follower.is_etcd_behind or not writer.head.sequence or writer.head.precedes(archived_position):
+            await self._rewrite_from_archive(pool, content_key)
+        elif not writer.can_extend_checkpoint():
+            await writer.rewrite_state(StateSource.CONFIRMED)
+
+    async def _rewrite_from_archive(self, pool: ConnectionPool, content_key: bytes) -> None:
+        follower, source = self._follower, StateSource.UNCONFIRMED
+        chain, has_pieces = await self._wait_for_chain(pool, content_key)
+        if chain and follower.logged.position.precedes(chain.tip.position):
+            _logger.info("loading the control state at delta %d from the log archive", chain.tip.position.sequence)
+            await follower.load_image(chain.image)
+            fail_unfinished_jobs(follower.state, "an archived log")
+        elif chain:
+            source = StateSource.CONFIRMED
+        if follower.state.sequence:
+            sequences = self._writer.head.sequence, follower.state.sequence
+            _logger.error("etcd ends at delta %d, but delta %d was committed: rewriting the control state", *sequences)
+        elif has_pieces:
+            # Earlier states have used fewer ids than there were seconds.
+            follower.state.next_job_id = int(time.time())
+        await self._restore_environments(chain.environments if chain else {})
+        await self._writer.rewrite_state(source)
+
+    async def _wait_for_chain(self, pool: ConnectionPool, content_key: bytes) -> tuple[Chain | None, bool]:
+        """Return the latest chain, once its segments are stored here, and whether any server has a piece."""
+        while True:
+            reader = ArchiveReader(pool, await asyncio.to_thread(self._load_servers), content_key)
+            try:
+                chain = await reader.find_chain(Fence(self._writer.epoch))
+                if chain:
+                    await self._fetch_segments(reader, chain)
+            except UnavailableError as error:
+                if self.obstacle != str(error):
+                    _logger.warning("%s", error)
+                self.obstacle = str(error)
+                await asyncio.sleep(_RETRY_INTERVAL)
+                continue
+            self.obstacle = ""
+            if (epoch := max(reader.highest_epoch, chain.tip.position.epoch + 1 if chain else 0)) > self._writer.epoch:
+                self._election.record_epoch(epoch)
+                raise NotLeaderError(f"the log archive needs an epoch of {epoch} or more, not {self._writer.epoch}")
+            return chain, reader.has_pieces
+
+    async def _fetch_segments(self, reader: ArchiveReader, chain: Chain) -> None:
+        segments = self._follower.segments
+        for segment_id in await asyncio.to_thread(list_segment_ids, chain.image):
+            with contextlib.suppress(UnavailableError):
+                await asyncio.to_thread(segments.read_segment, segment_id)
+                continue
+            if (data := await reader.read_segment(segment_id)) is not None:
+                await asyncio.to_thread(segments.write_segment, data)
+
+    async def _restore_environments(self, entries: dict[bytes, bytes]) -> None:
+        """Put those that etcd has lost. `EnvironmentCollector` then deletes any that no job needs."""
+        follower, last_key = self._follower, b""
+        positions = {peer: status.position for peer, status in (await follower.peers.collect_statuses()).items()}
+        while part := await follower.environments.read_entries(last_key):
+            entries, last_key = entries | part, max(part)
+        # A key rotation changes the values, so the latest peer's come last.
+        for peer in sorted(positions, key=lambda peer: (positions[peer].epoch, positions[peer].sequence)):
+            entries |= await follower.peers.fetch_environments(peer)
+        await self._writer.write_entries(entries)
