@@ -19,6 +19,7 @@ from costage.testbed import wait_until
 from costage.testbed.tape_content import generate_content
 from tests.cluster import run_rolling_upgrade, write_release_data
 from tests.cluster.conftest import run_testbed
+from tests.control_loss import recover_from_archive, restore_without_archive, run_admin_command
 from tests.output_load import get_log_status
 
 RELEASE_COMMIT = "8d81a88"
@@ -104,11 +105,24 @@ def test_data_of_the_first_release_moves_to_layouts_that_survive_a_host(upgraded
     assert testbed.read_tape_log() == tape_log
 
 
-@pytest.mark.parametrize("release_commit", ["ed2c651", "0f0e256"])
-def test_data_of_a_later_release_opens_whole(upgraded_testbed):
-    tape_log = upgraded_testbed.read_tape_log()
-    upgraded_testbed.run_function("east", check_files, FILES)
-    assert upgraded_testbed.read_tape_log() == tape_log
+@pytest.mark.parametrize("release_commit", [RELEASE_COMMIT, "ed2c651", "0f0e256"])
+def test_data_and_backup_of_a_release_open_and_restore_whole(upgraded_testbed, tmp_path):
+    testbed, tape_log = upgraded_testbed, upgraded_testbed.read_tape_log()
+    ((later_path, later_size),) = write_release_data.LATER_OUTPUTS.items()
+    testbed.run_function("east", check_files, FILES)
+    # The first acknowledgement after the upgrade covers everything that the release has stored.
+    run_admin_command(testbed, "ban", "ada")
+    recover_from_archive(testbed)
+    testbed.run_function("east", check_files, FILES | {later_path: later_size})
+    assert "nothing to restore" in run_admin_command(testbed, "restore", tmp_path / "testbed.zip")
+    restore_without_archive(testbed, tmp_path / "testbed.zip")
+    paths = [line for line in run_admin_command(testbed, "salvage").splitlines() if "/recovered/" in line]
+    contents = testbed.run_function(
+        "east", lambda: [costage.open(path, allow_incomplete=True).read() for path in paths]
+    )
+    assert contents == [generate_content(later_path, 0, later_size)]
+    testbed.run_function("east", check_files, FILES)
+    assert testbed.read_tape_log() == tape_log
 
 
 @pytest.mark.parametrize("release_commit", ["ed2c651"])

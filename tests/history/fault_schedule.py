@@ -41,7 +41,7 @@ DISK_LOSS_TIME seconds, and its last QUIET_TIME seconds have no fault."""
 SNAPSHOT_AGE = 8.0
 LASTING_FAULT_DURATION = 50.0
 """Exceeds the time for which a read may wait while a copy is reachable."""
-ADMIN_OPERATIONS = ("restore", "drain")
+ADMIN_OPERATIONS = ("restore", "control-loss", "drain")
 DRAIN_TIMEOUT = 90.0
 
 
@@ -134,9 +134,13 @@ def _plan_admin_operations(scenario, sites, names):
     for index in range(int((scenario.duration + PERIOD - DISK_LOSS_TIME) / PERIOD)):
         server = generator.choice(scenario.list_processes("blockserver", sites[(index + 1) % len(sites)]))
         backup_offset, drain_offset = (index * PERIOD + generator.uniform(15, 35) for _ in range(2))
-        if "restore" in names:
+        if "restore" in names or "control-loss" in names:
             yield Fault("backup", [], offset=backup_offset)
-            yield Fault("restore", [], offset=backup_offset + generator.uniform(15, 45))
+            yield Fault(
+                "restore",
+                ["control-loss"] * ("control-loss" in names),
+                offset=backup_offset + generator.uniform(15, 45),
+            )
         if "drain" in names:
             yield Fault("drain", [server], offset=drain_offset, duration=DRAIN_TIMEOUT)
 

@@ -21,6 +21,11 @@ def restore_backup(history_directory, run_admin):
         raise RuntimeError(result.stderr)
 
 
+def has_asked_servers(run_admin):
+    result = run_admin("status", "--json")
+    return "awaits the block servers" in result.stdout or "unsearched_servers" in result.stdout
+
+
 def has_search_ended(run_admin):
     result = run_admin("status", "--json")
     return bool(result.stdout) and json.loads(result.stdout).get("unsearched_servers", ()) is None

@@ -126,11 +126,20 @@ class TestbedRun:
                 break
         self._retry_admin("resume", name)
 
+    def _erase_control_state(self):
+        names = [name for role in ("broker", "etcd", "agent") for name in self._scenario.list_processes(role)]
+        with self._recorder.record_operation("fault", **vars(fault := Fault("erase", names, names))):
+            self._run_fault_command("kill", *names)
+            self._set_fault(fault, True)
+            self._set_fault(fault, False)
+
     def apply_fault(self, fault):
         match fault.fault:
             case "backup":
                 self._retry_admin("backup", self._directory / LOAD_BACKUP_NAME)
             case "restore":
+                if fault.arguments:
+                    self._erase_control_state()
                 self._retry_admin("restore", "--force", self._directory / LOAD_BACKUP_NAME)
             case "drain":
                 self._drain_server(fault.arguments[0], fault.duration)
@@ -187,15 +196,19 @@ class TestbedRun:
             time.sleep(3)
 
     def _restore_backup(self, site):
-        """Servers at every site return only after the restore. Then every name must be as it was before."""
+        """All control state is lost, and servers at every site return late. Every name must then be as it was."""
         scenario = self._scenario
         names = [name for each in scenario.slots for name in final_faults.list_critical_servers(scenario, each)]
         with self._recorder.record_operation("fault", **vars(Fault("restore", [], list(scenario.processes)))):
             self.apply_fault(outage := Fault("kill", names, names))
             try:
-                final_faults.restore_backup(self._directory, self._run_admin)
+                self._erase_control_state()
+                wait_until(lambda: final_faults.has_asked_servers(self._run_admin), RECOVERY_TIMEOUT)
+                # This fails if the recovery awaits those servers.
+                self._run_admin("restore", "--force", self._directory / final_faults.BACKUP_NAME)
             finally:
                 self.undo_fault(outage)
+            self._retry_admin("restore", "--force", self._directory / final_faults.BACKUP_NAME)
             wait_until(lambda: final_faults.has_search_ended(self._run_admin), RECOVERY_TIMEOUT)
         self._start_client(site, "audit_archive")
         self._run_clients([site], "audit_files")

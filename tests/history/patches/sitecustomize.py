@@ -64,22 +64,6 @@ def ignore_disk_errors(servers):
     servers.ServerMonitor.record_heartbeats = record_without_errors
 
 
-def skip_unreachable_servers(search):
-    list_server, query_blocks, skipped = search.PieceSearch._list_server, search.PieceSearch._query_blocks, set()
-
-    async def list_once(self, server):
-        self._listed_servers.add(server.name)
-        skipped.add(server.name)
-        # The reachable half of two sites often has a block of every small output.
-        if not server.name.endswith("-2"):
-            await list_server(self, server)
-            skipped.remove(server.name)
-
-    search.PieceSearch._list_server = list_once
-    # A failed query would make the search list that server again.
-    search.PieceSearch._query_blocks = lambda self, key, names: query_blocks(self, key, names - skipped)
-
-
 def set_result(name, result):
     """Return a patch under which the function or method with the dotted `name` only returns `result`."""
 
@@ -122,7 +106,7 @@ PATCHES = {
     "abandoned-writers": ("costage.access.gateway.callers", set_result("_Caller.check_presence", None)),
     "failed-disks": ("costage.broker.storage.servers", ignore_disk_errors),
     "site-rollback": ("costage.store.disk_guard", set_result("DiskGuard.confirm_disk", True)),
-    "restores": ("costage.broker.recovery.search", skip_unreachable_servers),
+    "restores": ("costage.store.log_archive.selection", set_result("ChainSelector.list_awaited_servers", [])),
     "cut-links": ("costage.transfer.detour", set_result("choose_forwarder", None)),
     "appends": ("costage.broker.storage.outputs", set_result("OutputNames.check_version", None)),
     "job-results": ("costage.store.output_names", set_result("select_rerun_outputs", [])),
