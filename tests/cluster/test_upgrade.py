@@ -115,6 +115,7 @@ def test_data_and_backup_of_a_release_open_and_restore_whole(upgraded_testbed, t
     recover_from_archive(testbed)
     testbed.run_function("east", check_files, FILES | {later_path: later_size})
     assert "nothing to restore" in run_admin_command(testbed, "restore", tmp_path / "testbed.zip")
+    assert testbed.read_tape_log() == tape_log
     restore_without_archive(testbed, tmp_path / "testbed.zip")
     paths = [line for line in run_admin_command(testbed, "salvage").splitlines() if "/recovered/" in line]
     contents = testbed.run_function(
@@ -122,7 +123,6 @@ def test_data_and_backup_of_a_release_open_and_restore_whole(upgraded_testbed, t
     )
     assert contents == [generate_content(later_path, 0, later_size)]
     testbed.run_function("east", check_files, FILES)
-    assert testbed.read_tape_log() == tape_log
 
 
 @pytest.mark.parametrize("release_commit", ["ed2c651"])
