@@ -13,7 +13,7 @@ from costage.store.etcd import connect_etcd
 from costage.store.log_writer import LogWriter
 from costage.store.peers import connect_peers
 from costage.store.segment_store import SegmentStore
-from costage.testbed import Server, Site, Tape, Topology
+from costage.testbed import Server, Site, Tape, Topology, wait_until
 from tests.control_loss import recover_from_archive
 
 
@@ -107,5 +107,5 @@ def test_large_deltas_and_pages_are_loaded(start_testbed, tmp_path):
     )
     testbed.run_command("east", ["costage", "put", "-", "/outputs/demo/file"], input="saved", check=True, timeout=120)
     recover_from_archive(testbed)
-    assert testbed.run_function("east", lambda: asyncio.run(fetch_broker_files(config))) == expected_files
+    testbed.run_function("east", wait_until, lambda: asyncio.run(fetch_broker_files(config)) == expected_files, 60)
     assert testbed.run_command("east", ["costage", "cat", "/outputs/demo/file"], timeout=120).stdout == "saved"

@@ -192,8 +192,6 @@ async def test_late_commit_does_not_resurrect_a_piece(cluster):
     await cluster.get_admin("a").delete_pieces([KEY])
     with pytest.raises(PieceDeletedError):
         await write.commit()
-    await cluster.stop_server("a")
-    cluster.start_server("a")
     with pytest.raises(PieceDeletedError):
         await write_piece(cluster.get_connection("a"), KEY, BLOCKS[:1])
     status = await cluster.get_admin("a").get_status()

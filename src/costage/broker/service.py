@@ -81,7 +81,7 @@ class BrokerService:
                     await self._follower.wait_until(lambda: self._get_runner() is not None)
         if runner := self._get_runner():
             return runner
-        raise NotLeaderError((self._term and self._term.recovery.obstacle) or f"{self._broker.name} is a standby")
+        raise NotLeaderError(self._follower.recovery_obstacle or f"{self._broker.name} is a standby")
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

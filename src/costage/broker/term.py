@@ -52,7 +52,7 @@ class Term:
         self._lease_event = asyncio.Event()
         self._logged_jobs: dict[int, tuple[JobState, int, int]] = {}
         self._load_servers = ServerListLoader(config_path, config.servers).load_servers
-        self.recovery = DeltaRecovery(follower, election, writer, self._load_servers)
+        self._recovery = DeltaRecovery(follower, election, writer, self._load_servers)
         self.runner: CoreRunner | None = None
         self.successor: str | None = None
 
@@ -69,7 +69,7 @@ class Term:
         async with self._tasks:
             background_tasks = [self._tasks.create_task(self._send_heartbeats())]
             background_tasks.append(self._tasks.create_task(self._writer.maintain_commit_lease()))
-            await self.recovery.recover_deltas(self._pool, self._content_key)
+            await self._recovery.recover_deltas(self._pool, self._content_key)
             self._clock_offset = max(time.time(), self._follower.state.time) - time.monotonic()
             self._log_archiver = LogArchiver(
                 self._follower, self._writer, self._pool, self._content_key, self._get_time, self._load_servers

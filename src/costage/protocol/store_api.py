@@ -34,6 +34,8 @@ class PeerStatus(msgspec.Struct, frozen=True):
     missing_segment_count: int
     archived_position: Position = Position()
     """The latest in the log archive at the peer's site, if the request asks for it."""
+    recovery_obstacle: str = ""
+    """Why this broker, which has won the election, cannot recover the control state yet."""
 
 
 class GetPeerStatus(Request[PeerStatus], frozen=True):

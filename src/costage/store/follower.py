@@ -97,6 +97,7 @@ class StateFollower:
         """Whether the state may lack deltas that this process had before its start."""
         self.had_old_disk = True
         """Whether the data directory may have been older, at the start, than the previous process left it."""
+        self.recovery_obstacle = ""
         self.saved_segment_id = ""
         """That of the site's latest `StaleCatalog` record that a restart would load."""
         self._directory = Path(process.data_directory, "store")
@@ -163,6 +164,7 @@ class StateFollower:
         self._confirmed_at = -math.inf
 
     def resume_following(self) -> None:
+        self.recovery_obstacle = ""
         self._follow_task = self._tasks.create_task(self._follow_log())
 
     async def synchronize(self, timeout: float) -> None:
@@ -387,7 +389,7 @@ class StateFollower:
         missing_count = len(self.state.segments.keys() - self.catalog.segments.keys())
         is_following = self.is_etcd_reachable or self._follow_task.done()
         archived_position = await self._find_archived_position() if request.with_archive else Position()
-        return PeerStatus(self.logged.position, is_following, missing_count, archived_position)
+        return PeerStatus(self.logged.position, is_following, missing_count, archived_position, self.recovery_obstacle)
 
     async def _find_archived_position(self) -> Position:
         """The site's block servers may have deltas that its reverted etcd member, broker and agent have lost."""

@@ -55,6 +55,8 @@ def _check_processes(snapshot: Snapshot) -> Iterator[Problem]:
     for name, broker in snapshot.brokers.items():
         if not broker:
             yield Problem("broker", name, f"{name} does not answer")
+        elif broker.recovery_obstacle:
+            yield Problem("restore", name, broker.recovery_obstacle, Severity.CRITICAL)
         elif snapshot.status and not broker.is_following:
             yield Problem("broker", name, f"{name} does not follow etcd, so it cannot take over")
         elif broker.missing_segment_count:

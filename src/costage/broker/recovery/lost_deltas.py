@@ -36,8 +36,6 @@ class DeltaRecovery:
         self._election = election
         self._writer = writer
         self._load_servers = load_servers
-        self.obstacle = ""
-        """Why the recovery waits."""
 
     async def recover_deltas(self, pool: ConnectionPool, content_key: bytes) -> None:
         follower, writer = self._follower, self._writer
@@ -77,12 +75,12 @@ class DeltaRecovery:
                 if chain:
                     await self._fetch_segments(reader, chain)
             except UnavailableError as error:
-                if self.obstacle != str(error):
+                if self._follower.recovery_obstacle != str(error):
                     _logger.warning("%s", error)
-                self.obstacle = str(error)
+                self._follower.recovery_obstacle = str(error)
                 await asyncio.sleep(_RETRY_INTERVAL)
                 continue
-            self.obstacle = ""
+            self._follower.recovery_obstacle = ""
             if (epoch := max(reader.highest_epoch, chain.tip.position.epoch + 1 if chain else 0)) > self._writer.epoch:
                 self._election.record_epoch(epoch)
                 raise NotLeaderError(f"the log archive needs an epoch of {epoch} or more, not {self._writer.epoch}")
