@@ -118,11 +118,13 @@ def test_transient_read_errors_lose_no_block(store, monkeypatch, method_name, fu
     assert KEY in store.inventory and store.describe_piece(KEY) == expected
 
 
-def test_deleted_piece_refuses_writes_and_leaves_no_file(store):
+def test_deleted_piece_leaves_no_file_and_refuses_writes_only_for_a_while(store, monkeypatch):
     store.delete_pieces([KEY])
     with pytest.raises(PieceDeletedError):
         write_piece(store, KEY)
     assert not [path for path in store.directory.rglob("*") if str(KEY) in path.name]
+    monkeypatch.setattr("costage.blockserver.disk.store.DELETION_MEMORY", 0)
+    write_piece(store, KEY)
 
 
 def test_labels_and_markers_of_earlier_releases_are_removed(store):

@@ -128,7 +128,7 @@ class DescribePieces(_Request, frozen=True):
 
 
 class DeletePieces(_Request, frozen=True):
-    """Until it restarts, the server refuses later writes to `keys`, also to those that it did not hold."""
+    """For some seconds, the server refuses further writes to `keys`, also to those that it did not hold."""
 
     keys: PieceKeys
 

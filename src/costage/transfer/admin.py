@@ -53,7 +53,7 @@ class ServerAdmin:
         return pieces
 
     async def delete_pieces(self, keys: Sequence[PieceKey]) -> None:
-        """Delete durably. Until it restarts, the server refuses later writes to `keys`."""
+        """Delete durably. For some seconds, the server refuses further writes to `keys`."""
         for batch in _split_keys(keys):
             await self._send_request(block_admin.DeletePieces(batch), type(None))
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from costage.blockserver.disk.store import DELETION_MEMORY
 from costage.model.errors import CostageError, SupersededError, UnavailableError
 from costage.model.records import ServerState
 from costage.model.striping.geometry import BLOCK_SIZE, get_block_extent, get_stored_size
@@ -25,7 +26,6 @@ class Disk:
     disk_id: str
     pieces: dict = field(default_factory=dict)
     """By key, the stored blocks by number. A piece is replaced and never changed, so a snapshot can share it."""
-    tombstones: frozenset = frozenset()
 
 
 def compute_piece_size(piece):
@@ -59,7 +59,7 @@ class BlockServer(Process):
         return Disk(f"{self.random.getrandbits(32):08x}")
 
     def copy_disk(self):
-        return Disk(self.disk.disk_id, dict(self.disk.pieces), self.disk.tombstones)
+        return Disk(self.disk.disk_id, dict(self.disk.pieces))
 
     def replace_disk(self, disk):
         previous, self.disk = self.disk, disk
@@ -72,9 +72,10 @@ class BlockServer(Process):
             for key, piece in self.disk.pieces.items()
             if self.disk_failure != "EIO"
         }
-        self.replace_disk(Disk(self.disk.disk_id, pieces, self.disk.tombstones))
+        self.replace_disk(Disk(self.disk.disk_id, pieces))
 
     def handle_start(self):
+        self._deletion_times = {}
         self._inventory_id = f"{self.name}/{self.incarnation}"
         self._observations = ChangeTracker(self.incarnation, self.kernel.now)
         self._first_cursor = self.incarnation * 10**6
@@ -144,7 +145,7 @@ class BlockServer(Process):
         return [block_admin.PieceInfo(key, sorted(pieces[key]), 0, b"") for key in keys if key in pieces]
 
     def _delete_pieces(self, keys):
-        self.disk.tombstones = self.disk.tombstones.union(keys)
+        self._deletion_times |= dict.fromkeys(keys, self.kernel.now)
         for key in keys:
             self._delete_blocks(key, self.disk.pieces.get(key, ()))
 
@@ -158,7 +159,7 @@ class BlockServer(Process):
 
     async def write_piece(self, key, blocks):
         await self.sleep(self.random.uniform(0, 2) * (0.01 + len(blocks) * BLOCK_SIZE / self.service_rate))
-        if key in self.disk.tombstones:
+        if key in self._deletion_times and self.kernel.now < self._deletion_times[key] + DELETION_MEMORY:
             raise PieceDeletedError(f"piece {key} was deleted")
         if error := self.write_error or self.disk_failure:
             raise DiskError(error)

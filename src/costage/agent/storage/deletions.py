@@ -37,9 +37,13 @@ class Deleter:
         self._next_call_times: dict[str, float] = {}
         self._unconfirmed: dict[PieceKey, tuple[ReplicaKey, set[str]]] = {}
 
-    def delete_replica(self, replica: Replica, server_names: Iterable[str]) -> None:
+    def delete_replica(self, replica: Replica, server_names: Iterable[str], is_restripe: bool = False) -> None:
         delete = functools.partial(self._queue_replica, replica, list(server_names))
-        self._gate.hold_deletion(get_piece_key(replica), "", delete) if replica.is_durable else delete()
+        # An eviction makes space for a recall, and so never waits. A restripe must not cost a second one.
+        if replica.is_durable or is_restripe:
+            self._gate.hold_deletion(get_piece_key(replica), "", delete)
+        else:
+            delete()
 
     def _queue_replica(self, replica: Replica, server_names: Iterable[str]) -> None:
         key, reachable_names = get_piece_key(replica), set()

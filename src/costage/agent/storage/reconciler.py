@@ -220,7 +220,7 @@ class StorageReconciler:
                 elif record.replica.state is ReplicaState.FILLING:
                     self._restriper.add_target(record.replica)
                 else:
-                    self._deleter.delete_replica(record.replica, self._poller.servers)
+                    self._deleter.delete_replica(record.replica, self._poller.servers, True)
             case Server():
                 if record.site == self._site and record.name not in self._poller.servers:
                     self._poller.add_server(

@@ -38,8 +38,11 @@ _MAX_QUARANTINED_FRACTION = 0.05
 """Of a repaired piece's blocks. It is within `_CAPACITY_SLACK`, and spares a large piece a rewrite for one block."""
 _FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _MEDIUM_ERRNOS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
-_MAX_DELETED_KEY_COUNT = 50_000
-"""A write that arrives after so many further deletions leaves a piece, which the agent's next audit deletes."""
+DELETION_MEMORY = 10.0
+"""For this long a deleted piece refuses new writes. The agent's next audit deletes a later one.
+
+It must end, because a recovered state may have the replica again, and then fills it.
+"""
 PROBE_INTERVAL = 10.0
 """The page cache can hide a failed disk. A probe takes about five seeks, which is 0.6% of a hard disk's time."""
 
@@ -100,7 +103,7 @@ class PieceStore:
         self._label_path = directory / "disk.json"
         self._pieces_directory = directory / "pieces"
         self._incoming_directory = directory / "incoming"
-        self._deleted_keys: OrderedDict[PieceKey, None] = OrderedDict()
+        self._deletion_times: OrderedDict[PieceKey, float] = OrderedDict()
         self._condition = threading.Condition()
         self._locked_keys: set[PieceKey] = set()
         self._open_pieces: dict[PieceKey, PieceFile] = {}
@@ -175,7 +178,7 @@ class PieceStore:
         with self._guard_write(write), self._lock_piece(write.key):
             if block_count != write.block_count:
                 raise ProtocolError(f"commit of {block_count} blocks to {write.key}, but {write.block_count} arrived")
-            self._check_deletion(write.key)
+            self._check_deletion(write)
             incoming = self._open_incoming(write)
             try:
                 piece = self._load_piece(write.key)
@@ -227,15 +230,20 @@ class PieceStore:
                 with self._lock_piece(key):
                     (self._pieces_directory / str(key)).unlink(missing_ok=True)
                     self._update_piece(key, None)
-                    self._deleted_keys[key] = None
-            with self._condition:
-                for write in self._open_writes:
-                    write.is_deleted |= write.key in self._deleted_keys
-                while len(self._deleted_keys) > _MAX_DELETED_KEY_COUNT:
-                    self._deleted_keys.popitem(last=False)
+                    self._record_deletion(key)
             sync_directory(self._pieces_directory)
         except OSError as error:
             raise _convert_error(error, "delete pieces") from error
+
+    def _record_deletion(self, key: PieceKey) -> None:
+        with self._condition:
+            now, times = time.monotonic(), self._deletion_times
+            while times and next(iter(times.values())) < now - DELETION_MEMORY:
+                times.popitem(last=False)
+            times[key] = now
+            times.move_to_end(key)
+            for write in self._open_writes:
+                write.is_deleted |= write.key == key
 
     def delete_blocks(self, key: PieceKey, block_numbers: Sequence[int]) -> None:
         """Atomically replace a piece with a copy that lacks `block_numbers`, or unlink it if no block remains.
@@ -431,15 +439,15 @@ class PieceStore:
     def _get_piece_path(self, key: PieceKey) -> str:
         return f"{self._pieces_directory}/{key}"  # `pathlib` would take as long as the system calls.
 
-    def _check_deletion(self, key: PieceKey) -> None:
-        if key in self._deleted_keys:
-            raise PieceDeletedError(f"piece {key} was deleted")
+    def _check_deletion(self, write: PendingWrite) -> None:
+        if write.is_deleted or time.monotonic() < self._deletion_times.get(write.key, -math.inf) + DELETION_MEMORY:
+            raise PieceDeletedError(f"piece {write.key} was deleted")
 
     def _open_incoming(self, write: PendingWrite) -> PieceFile:
         if write.file is None:
             with self._condition:
                 self._open_writes.add(write)
-            self._check_deletion(write.key)
+            self._check_deletion(write)
             write.path = f"{self._incoming_directory}/{next(self._write_numbers)}"
             write.file = PieceFile(write.path, write.key, create=True)
         return write.file
