@@ -1,4 +1,4 @@
-"""Holds the deletion of an output's or a restriped file's pieces until the log archive has the delta that permits it."""
+"""Holds the deletion of the pieces of an output or a restripe until the log archive has the delta that permits it."""
 
 from collections.abc import Callable
 
