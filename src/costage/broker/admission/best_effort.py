@@ -207,7 +207,12 @@ class BestEffortStager:
         ]
         files = self._context.namespace.get_files(recall.file_id for recall in recalls)
         self._unchecked_ids = {recall.file_id for recall in recalls}
-        for recall in (each for each in recalls if each.file_id not in self._stager.buffered_ids):
+        for recall in recalls:
+            # A job requests no replica that is already filling, so that one must also end a recall's buffering.
+            if recall.file_id in self._stager.buffered_ids:
+                if self._index.incomplete[recall.file_id] and self._stager.redirect_to_existing_replica(recall):
+                    self._stager.buffered_ids.remove(recall.file_id)
+                continue
             if self._stager.redirect_to_existing_replica(recall) or self._index.pending[recall.file_id]:
                 continue
             index, file_id = self._index, recall.file_id
