@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from benchmarks.disks import throughput, waiting, writing
+from benchmarks.disks import shifting, throughput, waiting, writing
 from benchmarks.disks.cluster import Options
 from benchmarks.disks.readers import INTERFACES, PATTERNS
 from benchmarks.xrootd import get_executable
@@ -62,6 +62,15 @@ BENCHMARKS = {
         files_per_disk=4,
         patterns=("random",),
         faults=("slow-disk", "paused-server"),
+    ),
+    "shifting": Benchmark(
+        shifting.measure_shifts,
+        "wait of readers that move to another site's disks and back",
+        disk_count=4,
+        file_count=3,
+        file_size="1500MB",
+        interfaces=tuple(INTERFACES),
+        faults=("none",),
     ),
     "cpu": Benchmark(waiting.measure_cpu_time, "CPU time of paced reads", files_per_disk=1.5),
     "staging": Benchmark(writing.measure_staging, "rate from tape, beside readers", file_count=8, file_size="2GB"),

@@ -39,6 +39,9 @@ def main() -> int:
     parser.add_argument(
         "--shared-library", action="store_true", help="put the drives in a library that mounts like CTA"
     )
+    parser.add_argument(
+        "--step-factor", type=int, choices=range(1, 6), default=1, help="take this many times fewer, longer steps"
+    )
     for name, default in DataPath._field_defaults.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=float, default=default, help="see docs/sizing.md")
     options = parser.parse_args()
@@ -50,7 +53,7 @@ def main() -> int:
     violations = []
 
     def run_once(rate: float | None) -> RunRecord:
-        simulation = Simulation(workloads[rate], mount_policy, data_path)
+        simulation = Simulation(workloads[rate], mount_policy, data_path, options.step_factor)
         report = build_report(record := simulation.run_workload())
         print(format_report(report), format_turnarounds(record, simulation.cold_names), sep="\n", flush=True)
         violations.extend(report.violations)

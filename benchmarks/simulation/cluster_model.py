@@ -49,7 +49,7 @@ class ClusterModel:
             for index, file in enumerate(files)
         )
         self.now = START_TIME
-        self.slices_per_step = 3
+        self.time_step, self.slices_per_step = TIME_STEP, 3
         self.state = ClusterState()
         self.state.next_file_id = len(files)
         self.network = NetworkModel(self.config)
@@ -72,7 +72,7 @@ class ClusterModel:
         self._observers = list(self.state.observers)
         self._core: BrokerCore | None = None
         self._election_time = self.now
-        self.advance(2 * TIME_STEP)
+        self.advance(2 * self.time_step)
 
     @property
     def core(self) -> BrokerCore:
@@ -128,7 +128,7 @@ class ClusterModel:
             self.core.take_changes()
 
     def advance(self, duration: float) -> None:
-        for _ in range(round(duration / TIME_STEP)):
+        for _ in range(round(duration / self.time_step)):
             self.step()
 
     def advance_until(self, predicate: Callable[[], object], timeout: float = 600.0) -> None:
@@ -139,7 +139,7 @@ class ClusterModel:
             self.step()
 
     def step(self) -> None:
-        self.now += TIME_STEP
+        self.now += self.time_step
         sites = [site for site in self.sites.values() if site.name not in self.unreachable]
         self._launch_jobs()
         read_rates = self._advance_jobs()
@@ -149,7 +149,7 @@ class ClusterModel:
             self._library.advance(self.now)
         for drive in self.drives.values():
             drive.advance(self.now)
-        self.network.advance(TIME_STEP, read_rates, {name: site.spare_rate for name, site in self.sites.items()})
+        self.network.advance(self.time_step, read_rates, {name: site.spare_rate for name, site in self.sites.items()})
         if self.has_leader:
             self._send_reports(sites)
             self.outputs.send_requests()
@@ -162,7 +162,7 @@ class ClusterModel:
         """Return the rate that remote reads ask of each link."""
         runs = [run for site in self.sites.values() for run in site.runs.values() if not run.state.is_final]
         for run in runs:
-            run.follow_state(self.now - TIME_STEP)
+            run.follow_state(self.now - self.time_step)
         rates, speeds = {run: run.sum_rates() for run in runs}, dict.fromkeys(runs, 1.0)
         read_rates: defaultdict[LinkKey, float] = defaultdict(float)
         for name, site in self.sites.items():
@@ -173,7 +173,7 @@ class ClusterModel:
                 speeds[run] = min(speeds[run], disk_speeds.get(run, 1), self.network.read_fractions.get(link, 1))
                 read_rates[link] += rate * run.profile.link_factor
         for run in runs:
-            run.advance(self.now - TIME_STEP, TIME_STEP, speeds[run])
+            run.advance(self.now - self.time_step, self.time_step, speeds[run])
         return read_rates
 
     def run_tick(self) -> None:
@@ -194,7 +194,7 @@ class ClusterModel:
     def _is_report_due(self, name: str, has_news: bool) -> bool:
         if name in self.unreachable or not (has_news or self.now >= self._report_times.get(name, 0)):
             return False
-        self._report_times[name] = self.now + REPORT_INTERVAL - TIME_STEP / 2
+        self._report_times[name] = self.now + REPORT_INTERVAL - self.time_step / 2
         return True
 
     def _send_reports(self, sites: list[SiteModel]) -> None:

@@ -69,8 +69,13 @@ def _accelerate_config(config: ClusterConfig, factor: float) -> ClusterConfig:
 
 class Simulation:
     def __init__(
-        self, workload: Workload, mount_policy: MountPolicy | None = None, data_path: DataPath | None = None
+        self,
+        workload: Workload,
+        mount_policy: MountPolicy | None = None,
+        data_path: DataPath | None = None,
+        step_factor: int = 1,
     ) -> None:
+        """Each step is `step_factor` times as long, which shortens the run and delays each decision as much."""
         self._workload = workload
         self._data_path = data_path = data_path or DataPath()
         self._factor = factor = max(workload.parameters.nominal_duration / _MAX_MODEL_DURATION, 1)
@@ -81,7 +86,8 @@ class Simulation:
         for mover in model.drives.values():
             mover.drive.efficiency = data_path.drive_efficiency
         model.outputs.uses_space = factor == 1
-        model.slices_per_step = round(model.slices_per_step * factor)
+        model.slices_per_step = round(model.slices_per_step * factor * step_factor)
+        model.time_step *= step_factor
         for name, site in model.sites.items():
             site.disk_rate = (
                 data_path.disk_efficiency * DISK_RATE * factor if workload.parameters.disks_per_host else None

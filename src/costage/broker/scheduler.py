@@ -18,6 +18,7 @@ from costage.broker.admission.costs import CostModel
 from costage.broker.admission.decisions import Decider
 from costage.broker.admission.estimates import StagingEstimator
 from costage.broker.admission.feasibility import FeasibilityCheck
+from costage.broker.admission.pool import DiskPool
 from costage.broker.admission.prefetch import TapePrefetcher
 from costage.broker.admission.proposer import Proposer
 from costage.broker.admission.recall_gate import RecallGate
@@ -171,6 +172,7 @@ class Scheduler:
             lifecycle.runtimes,
             timeline,
             estimator,
+            DiskPool(context, index, self._table, self._costs, timeline),
         )
         booker = Booker(context, index, lifecycle, self._space, self._quotas, self._costs, timeline)
         queue_order = self._complete_round.queue_order if self._complete_round else None

@@ -48,3 +48,13 @@ def test_idle_link_is_booked_at_twice_what_it_has_carried_since_its_backlog(crea
     job_id = submit_tasks(model, worker_count=20)
     assert model.state.task_grants[job_id].width == 4
     model.advance_until(lambda: model.state.task_grants[job_id].width > 10, timeout=15)
+
+
+def test_tasks_probe_a_link_that_congested_while_it_was_idle(create_model):
+    model = create_model({"a": 70}, sites=ONE_SOURCE_SITES)
+    model.run_job("/data/a", kind=JobKind.STAGE, site="archive")
+    model.advance(70)
+    model.network.congestion["archive", "east"] = 0.15
+    job_id = submit_tasks(model, worker_count=20)
+    model.wait_for_state(job_id, "completed")
+    assert max(task.wait_time for task in model.runs[job_id].exited.values()) < 2.5  # Half of the rate.

@@ -50,14 +50,16 @@ class Booker:
     costs: CostModel
     timeline: Timeline
 
-    def _select_read_files(self, booking: Booking) -> Proposal:
-        """Return the part of the proposal that the workers may read now."""
-        proposal, job_input = booking.proposal, booking.proposal.job_input
-        if not proposal.job.spec.files_per_task or proposal.is_local or booking.started_at is None:
-            return proposal
-        return build_proposal(
-            self.index, job_input, proposal.site, proposal.sources * ~proposal.find_missing_files(self.index)
-        )
+    def compute_running_demand(self, booking: Booking, proposal: Proposal) -> dict[Resource, float]:
+        """Return what a job that has started needs for the part of `proposal` that its workers may read now."""
+        if (
+            proposal.job.spec.files_per_task
+            and not proposal.is_local
+            and (is_missing := proposal.find_missing_files(self.index)).any()
+        ):
+            proposal = build_proposal(self.index, proposal.job_input, proposal.site, proposal.sources * ~is_missing)
+        run_time = self.timeline.now - (booking.started_at or 0)
+        return self.costs.compute_demand(proposal, booking.held_worker_count, booking.plan.rate, run_time)
 
     def enter_booking(self, booking: Booking, task_round_count: float = 1) -> Demand:
         """Put a booking on the timeline. A task job keeps its workers for `task_round_count` tasks each."""
@@ -74,9 +76,7 @@ class Booker:
             )
             timeline.guarantee_start(job.job_id, start, get_start_duration(job), demand)
             return demand
-        demand = self.costs.compute_demand(
-            self._select_read_files(booking), booking.held_worker_count, booking.plan.rate, now - booking.started_at
-        )
+        demand = self.compute_running_demand(booking, booking.proposal)
         start, stop_end = booking.started_at + booking.excused_time, now + get_stop_time(self.context.config)
         if job.spec.files_per_task:
             is_overrun = now > compute_overrun_time(self.context, booking, booking.started_at)
@@ -108,6 +108,8 @@ class Booker:
         table.pin_sources(booking, proposal)
         demand = self.enter_booking(booking, task_round_count)
         rates = {key.site: rate for key, rate in demand.items() if key.kind is WaitCause.BANDWIDTH}
+        if booking.started_at is not None:
+            booking.first_read_times = {key: booking.first_read_times.get(key, self.timeline.now) for key in rates}
         disk_counts = {
             key.site: count
             for key, count in demand.items()

@@ -9,7 +9,7 @@ from costage.broker.jobs.reasons import WaitCause, WaitReason
 from costage.model.units import format_rate
 
 # Absorbs the rounding error that adding and removing rates leaves behind; far below one slot or one byte a second.
-_TOLERANCE = 1e-2
+TOLERANCE = 1e-2
 
 
 class Resource(NamedTuple):
@@ -55,7 +55,7 @@ class Calendar:
 
     def find_start(self, earliest: float, duration: float, amount: float) -> float:
         """Return the first time from `earliest` at which `amount` is free for `duration`, or infinity."""
-        times, limit = self._times, self.capacity - amount + _TOLERANCE
+        times, limit = self._times, self.capacity - amount + TOLERANCE
         start = earliest
         for index in range(bisect_right(times, earliest) - 1, len(times)):
             if times[index] >= start + duration:
@@ -105,7 +105,7 @@ class CalendarSet:
         """Return the first resource of `demand` that does not fit over [start, end), and its free amount."""
         for resource, amount in demand.items():
             free_amount = self[resource].get_free_amount(start, end)
-            if amount > free_amount + _TOLERANCE:
+            if amount > free_amount + TOLERANCE:
                 return resource, max(free_amount, 0.0)
         return None
 

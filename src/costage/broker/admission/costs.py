@@ -25,6 +25,8 @@ _RISE_WEIGHT, _FALL_WEIGHT = 1.5, 0.5
 """The weight, in the mean of similar jobs, of one that runs for its whole time limit."""
 _UNMEASURED_FACTOR = 4.0
 """That of a scan of a quarter of each file. A job that has just started is booked at no less, which staggers starts."""
+_MAX_SEQUENTIAL_FACTOR = 1.8
+"""With parity and seeks, sequential readers measure 1.2 to 1.5. A scan of half of each file measures 2 or more."""
 MAX_MOUNT_SPAN_RATE, _MAX_REMOTE_SPAN_RATE = 500e6, 250e6
 """What one worker's mount fetches in a second, gaps included, from its own site and over a link."""
 _MAX_HISTORY_LENGTH = 20_000
@@ -82,6 +84,9 @@ class CostModel:
     def get_streaming_ceiling(self, job: Job, site: str) -> float:
         return self._forecast.get_streaming_ceiling(site, job.total_size, job.spec.read_fraction)
 
+    def get_link_ceiling(self, link: Resource) -> float:
+        return self._forecast.get_ceilings()[link]
+
     def get_measured_cost(self, job: Job) -> ReadCost | None:
         return self._costs.get(_get_job_key(job.job_id))
 
@@ -101,6 +106,10 @@ class CostModel:
     def may_be_sparse(self, job: Job, site: str) -> bool:
         is_unknown = self.has_hard_disks(site) and not self.get_known_cost(job)
         return is_unknown or self.get_cost(job).disk_factor > SPARSE_FACTOR
+
+    def is_sequential(self, job: Job) -> bool:
+        cost = self.get_known_cost(job)
+        return bool(cost and max(cost) <= _MAX_SEQUENTIAL_FACTOR)
 
     def needs_local_reads(self, job: Job) -> bool:
         """Return whether the job is known to miss its rate over any link."""
@@ -176,10 +185,10 @@ class CostModel:
         return self._forecast.count_working_disks(site) - sum(plan.disk_counts.get(site, 0) for plan in plans)
 
     def _compute_disk_counts(self, proposal: Proposal, worker_count: int, rate: float) -> dict[str, float]:
-        total_size = sum(use.size for use in proposal.uses.values()) or 1
-        total_rate = worker_count * rate * self.get_cost(proposal.job).disk_factor
-        get_disk_rate = self._forecast.get_disk_rate
-        return {site: total_rate * use.size / total_size / get_disk_rate(site) for site, use in proposal.uses.items()}
+        span_rate, get_disk_rate = rate * self.get_cost(proposal.job).disk_factor, self._forecast.get_disk_rate
+        return {
+            site: load * span_rate / get_disk_rate(site) for site, load in proposal.compute_loads(worker_count).items()
+        }
 
     def _count_usable_disks(self, job: Job, site: str) -> float:
         forecast = self._forecast
@@ -189,19 +198,24 @@ class CostModel:
             )
         return forecast.forecast_disk_count(site)
 
-    def compute_deliverable_rate(self, proposal: Proposal) -> float:
-        """Return a lower rate if the job exceeds all disks, and its command has starved or would get under half."""
+    def compute_disk_fraction(self, proposal: Proposal) -> float:
+        """Return the part of its rate that the job would get if it had the disks of its sources to itself."""
         job = proposal.job
-        if (key := _list_keys(job)[0]) not in self._costs or job.spec.files_per_task:
-            return job.rate
         counts = self._compute_disk_counts(proposal, proposal.job_input.worker_count, job.rate)
-        # The lower rate is permanent, and workers detect starvation against it, so an outage must not set it.
+        # A lower rate is permanent, and workers detect starvation against it, so an outage must not set it.
         fractions = (
             self._count_usable_disks(job, site) / count
             for site, count in counts.items()
             if count and not self._forecast.has_disk_outage(site)
         )
-        fraction = min([1, *fractions])
+        return min([1, *fractions])
+
+    def compute_deliverable_rate(self, proposal: Proposal) -> float:
+        """Return a lower rate if the job exceeds all disks, and its command has starved or would get under half."""
+        job = proposal.job
+        if (key := _list_keys(job)[0]) not in self._costs or job.spec.files_per_task:
+            return job.rate
+        fraction = self.compute_disk_fraction(proposal)
         own_fraction = fraction * self.get_cost(job).disk_factor / self._costs[key].disk_factor
         return job.rate * (fraction if self._has_starved(key) or 2 * own_fraction < 1 else 1)
 
@@ -222,29 +236,47 @@ class CostModel:
     def compute_demand(
         self, proposal: Proposal, worker_count: int, rate: float | None = None, run_time: float | None = None
     ) -> dict[Resource, float]:
-        """A cost never raises a demand above its capacity, so that the job can still run alone.
+        """A cost never raises a demand above its capacity, so that the job can still run alone, unless it can narrow.
 
         `rate` and `run_time` are those of a job that has started.
         """
         job, site, forecast = proposal.job, proposal.site, self._forecast
         rate = job.rate if rate is None else rate
+        can_narrow = job.spec.files_per_task and worker_count > 1 and self.get_known_cost(job)
         demand: dict[Resource, float] = {}
         if job.spec.kind is JobKind.COMPUTE:
             demand[Resource(WaitCause.SLOTS, site)] = worker_count * job.slots_per_worker
-        for source, disk_count in self._compute_disk_counts(proposal, worker_count, rate).items():
-            if source_rate := min(proposal.uses[source].reader_count, worker_count) * rate:
-                demand[Resource(WaitCause.BANDWIDTH, source)] = source_rate
-                if source != site:
-                    link = Resource(WaitCause.LINK, source, site)
-                    link_rate = min(source_rate * self.get_cost(job).link_factor, forecast.get_ceilings()[link])
-                    demand[link] = max(source_rate, link_rate)
-                if self.has_hard_disks(source) and not self.get_known_cost(job):
-                    if run_time is None:
-                        disk_count = self._compute_start_count(job, source, disk_count)
-                    elif run_time < _MAX_AVERAGING_TIME:
-                        disk_count *= max(_UNMEASURED_FACTOR / self.get_cost(job).disk_factor, 1)
-                demand[Resource(WaitCause.DISK_TIME, source)] = min(disk_count, forecast.forecast_disk_count(source))
-                if self.may_be_sparse(job, source) and (scan_rate := forecast.forecast_scan_rate(source)) < math.inf:
-                    span_rate = disk_count * forecast.get_disk_rate(source)
-                    demand[Resource(WaitCause.SCAN_RATE, source)] = min(span_rate, scan_rate)
+        for source, load in proposal.compute_loads(worker_count).items():
+            if peak_rate := min(proposal.uses[source].reader_count, worker_count) * rate:
+                amounts = self.compute_source_demand(job, site, source, peak_rate, load * rate, run_time)
+                for resource, amount in amounts.items():
+                    match None if can_narrow else resource.kind:
+                        case WaitCause.LINK:
+                            amount = max(min(amount, self.get_link_ceiling(resource)), peak_rate)
+                        case WaitCause.DISK_TIME:
+                            amount = min(amount, forecast.forecast_disk_count(source))
+                        case WaitCause.SCAN_RATE:
+                            amount = min(amount, forecast.forecast_scan_rate(source))
+                    demand[resource] = amount
+        return demand
+
+    def compute_source_demand(
+        self, job: Job, site: str, source: str, peak_rate: float, mean_rate: float, run_time: float | None
+    ) -> dict[Resource, float]:
+        """Return what workers at `site` need in order to read from `source` at these total rates."""
+        cost, disk_rate = self.get_cost(job), self._forecast.get_disk_rate(source)
+        demand, disk_count = (
+            {Resource(WaitCause.BANDWIDTH, source): peak_rate},
+            mean_rate * cost.disk_factor / disk_rate,
+        )
+        if source != site:
+            demand[Resource(WaitCause.LINK, source, site)] = peak_rate * cost.link_factor
+        if self.has_hard_disks(source) and not self.get_known_cost(job):
+            if run_time is None:
+                disk_count = self._compute_start_count(job, source, disk_count)
+            elif run_time < _MAX_AVERAGING_TIME:
+                disk_count *= max(_UNMEASURED_FACTOR / cost.disk_factor, 1)
+        demand[Resource(WaitCause.DISK_TIME, source)] = disk_count
+        if self.may_be_sparse(job, source) and self._forecast.forecast_scan_rate(source) < math.inf:
+            demand[Resource(WaitCause.SCAN_RATE, source)] = disk_count * disk_rate
         return demand

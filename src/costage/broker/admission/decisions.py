@@ -14,6 +14,7 @@ import numpy as np
 from costage.broker.admission.calendars import Demand, Resource, describe_resource
 from costage.broker.admission.costs import CostModel
 from costage.broker.admission.estimates import StagingEstimator
+from costage.broker.admission.pool import SOURCE_WAITS, DiskPool
 from costage.broker.admission.proposer import Proposer, Staging
 from costage.broker.admission.recall_gate import RecallGate
 from costage.broker.admission.space import SpacePlanner
@@ -61,6 +62,8 @@ class Decision(NamedTuple):
     width: int = 0
     window: Staging | None = None
     """The tasks that a task job pins from now on."""
+    is_shifted: bool = False
+    """Whether readers move to other sites for disk time."""
 
 
 @dataclass(frozen=True)
@@ -77,6 +80,7 @@ class Decider:
     runtimes: RuntimePredictor
     timeline: Timeline
     estimator: StagingEstimator
+    pool: DiskPool
     first_job_ids: dict[str, int] = field(default_factory=dict)
     """By site, the first job of this round that waits to start and has no cold file."""
     output_claims: Counter[str] = field(default_factory=Counter)
@@ -95,9 +99,7 @@ class Decider:
                 decisions.append(self.decide_tasks(window, urgency, promised_size))
             else:
                 decisions.append(self._decide_shares(plan, urgency, promised_size))
-        decision = min(
-            decisions, key=lambda each: (each.expected_start, each.action, not each.staging.proposal.is_local)
-        )
+        decision = min(decisions, key=self._rank_site) if len(decisions) > 1 else decisions[0]
         reserved_sizes = self.context.output_reservations.get_sizes_by_user() + self.output_claims
         if decision.action is not Action.WAIT and (reason := find_output_shortage(self.context, job, reserved_sizes)):
             proposal = decision.staging.proposal
@@ -105,6 +107,12 @@ class Decider:
             wait = self._build_wait(proposal, reason, release_time if release_time < math.inf else 0)
             return wait._replace(needs_prefetch=True)
         return decision
+
+    def _rank_site(self, decision: Decision) -> tuple[float, Action, bool]:
+        """Any job fits an idle site, where it runs alone, but it would miss its rate if it exceeds the disks."""
+        proposal = decision.staging.proposal
+        delay = _MAX_LOCAL_WAIT_FRACTION * proposal.job.time_limit * (self.costs.compute_disk_fraction(proposal) < 1)
+        return decision.expected_start + delay, decision.action, not proposal.is_local
 
     def _compute_start_demand(self, proposal: Proposal) -> Demand:
         return self.costs.compute_demand(
@@ -133,10 +141,17 @@ class Decider:
     def _decide_start(self, proposal: Proposal) -> Decision:
         """All files of `proposal` are readable."""
         job, demand, now = proposal.job, self._compute_start_demand(proposal), self.timeline.now
-        if reason := self._find_start_obstacle(proposal, demand, job.time_limit):
-            return self._build_wait(proposal, reason)
+        spread = proposal
+        if obstacle := self._find_start_obstacle(proposal, demand, job.time_limit):
+            if obstacle.code in SOURCE_WAITS and self.pool.can_read_remotely(job):
+                spread = self.pool.spread_readers(
+                    proposal, proposal.job_input.worker_count, self.pool.find_limits(proposal)
+                )
+                demand = self._compute_start_demand(spread)
+            if spread is proposal or self._find_start_obstacle(spread, demand, job.time_limit):
+                return self._build_wait(proposal, obstacle)
         reason = WaitReason(WaitCause.STARTING, f"the resources of its {job.worker_count} workers are free")
-        return Decision(Action.START, Staging(proposal), reason, demand, now, now)
+        return Decision(Action.START, Staging(spread), reason, demand, now, now, is_shifted=spread is not proposal)
 
     def _may_wait_for_local_space(self, job: Job, site: str, size: float) -> bool:
         """A job that may miss its rate over a link waits while others run, and without a timeout if it would."""
@@ -300,17 +315,38 @@ class Decider:
                 return self.timeline.get_free_amount(job.job_id, resource)
         return self.timeline.capacities[resource]
 
+    def _get_max_width(self, ready: Proposal) -> int:
+        booking, ready_count = (
+            self.table.bookings.get(ready.job.job_id),
+            ready.job_input.count_readers(ready.sources > 0),
+        )
+        return min(booking.get_max_width(self.timeline.now) if booking else ready.job.worker_count, ready_count)
+
+    def _spread_tasks(self, ready: Proposal, width: int) -> Proposal:
+        """Return `ready` with the sources with which most tasks could run, if those are more than `width`."""
+        limits = self.pool.find_limits(ready)
+        new_width = min(self._get_max_width(ready), sum(limits.values()))
+        return self.pool.spread_readers(ready, new_width, limits) if new_width > width else ready
+
+    def compute_full_demand(self, decision: Decision) -> Demand:
+        """Return what the readable part of a decision's proposal needs with all workers that could run."""
+        proposal = decision.staging.proposal
+        is_missing = proposal.find_missing_files(self.index)
+        if not proposal.job.spec.files_per_task:
+            return {} if is_missing.any() else decision.demand
+        ready = self.proposer.select_tasks(proposal, ~is_missing & (proposal.sources > 0))
+        return self.costs.compute_demand(ready, self._get_max_width(ready))
+
     def _find_width(self, ready: Proposal) -> tuple[int, WaitReason | None]:
         """Return how many of the `ready` tasks may run, and what prevents more."""
         job = ready.job
 
         def find_obstacle(width: int) -> WaitReason | None:
-            run_time = self.timeline.now - booking.started_at if booking and booking.started_at else None
-            demand = self.costs.compute_demand(ready, width, run_time=run_time)
-            return self._find_start_obstacle(ready, demand, get_start_duration(job))
+            demand = self.costs.compute_demand(ready, width, run_time=self.pool.get_run_time(job))
+            obstacle = self._find_start_obstacle(ready, demand, get_start_duration(job))
+            return obstacle or (self.pool.find_unprobed_link(job, demand) if width > 1 else None)
 
-        booking, ready_count = self.table.bookings.get(job.job_id), ready.job_input.count_readers(ready.sources > 0)
-        max_width = min(booking.get_max_width(self.timeline.now) if booking else job.worker_count, ready_count)
+        max_width = self._get_max_width(ready)
         if not (max_width and find_obstacle(max_width)):
             return max_width, None
         width = bisect.bisect_left(range(1, max_width), True, key=lambda width: bool(find_obstacle(width)))
@@ -327,9 +363,13 @@ class Decider:
         is_unreachable = (index.sealed[job_input.file_ids] > 0) & (index.get_reachable(job_input.file_ids) == 0)
         is_eligible = is_needed & ~is_unreachable & (~is_cold | may_recall | job_input.is_secondary & (not obstacle))
         get_capacity: Callable[[Resource], float] = partial(self._get_task_capacity, window, True)
-        window = self.proposer.move_reads(window, partial(self.timeline.get_free_amount, job.job_id))
+        booking = self.table.bookings.get(job.job_id)
+        may_return = not self.pool.can_read_remotely(job)
+        worker_count = job.worker_count if may_return or not booking else booking.held_worker_count
+        get_free_amount = partial(self.timeline.get_free_amount, job.job_id)
+        window = self.proposer.move_reads(window, get_free_amount, worker_count, may_return)
         # A task that may be running stays in the window.
-        is_running = (booking := self.table.bookings.get(job.job_id)) and booking.widths and booking.held_worker_count
+        is_running = booking and booking.widths and booking.held_worker_count
         window = self.proposer.trim_window(
             now, window, is_needed, self.timeline.capacities.__getitem__ if is_running else get_capacity
         )
@@ -341,6 +381,13 @@ class Decider:
         is_missing = is_needed & (staging.proposal.find_missing_files(index) | (staging.proposal.sources == 0))
         ready = self.proposer.select_tasks(staging.proposal, ~is_missing)
         width, reason = self._find_width(ready)
+        is_shifted = False
+        if reason and reason.code in SOURCE_WAITS and self.pool.can_read_remotely(job):
+            spread = self._spread_tasks(ready, width)
+            if is_shifted := spread is not ready and (result := self._find_width(spread))[0] > width:
+                sources = np.where(spread.sources, spread.sources, staging.proposal.sources)
+                staging = staging._replace(proposal=build_proposal(index, job_input, window.site, sources))
+                ready, (width, reason) = spread, result
         if width:
             if not reason and width < job.worker_count and is_missing.any():
                 reason = obstacle[0] if obstacle else self.gate.describe_staging(now, window, is_missing)
@@ -364,5 +411,7 @@ class Decider:
                 decision, needs_prefetch = self._wait_for_space(plan), False
         is_booked = job.job_id in self.table.bookings
         return decision._replace(
-            needs_prefetch=needs_prefetch, window=staging if is_booked or decision.action is not Action.WAIT else None
+            needs_prefetch=needs_prefetch,
+            window=staging if is_booked or decision.action is not Action.WAIT else None,
+            is_shifted=is_shifted,
         )

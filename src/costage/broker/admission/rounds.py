@@ -4,14 +4,17 @@ import heapq
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import AbstractContextManager
+from typing import TypeVarTuple
 
 from costage.broker.admission.booker import Booker, get_stop_time
 from costage.broker.admission.decisions import Action, Decider, Decision
 from costage.broker.admission.feasibility import FeasibilityCheck
+from costage.broker.admission.pool import DISK_WAITS
 from costage.broker.admission.read_model import PrefetchRequest
 from costage.broker.admission.read_planner import FRONT_JOB_COUNT
+from costage.broker.admission.shifter import ReaderShifter
 from costage.broker.admission.supervisor import Replanner
 from costage.broker.admission.timeline import get_start_duration
 from costage.broker.cache.replica_index import Booleans
@@ -25,6 +28,7 @@ from costage.broker.storage.quotas import MAX_AVAILABLE_FRACTION
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobState
 from costage.model.units import format_size
 
+ArgumentTs = TypeVarTuple("ArgumentTs")
 SLICE_WORK = 20.0
 """The work of one slice, in estimated milliseconds. A sans-I/O core has no clock, so it counts work."""
 _REFRESH_JOB_COUNT = 32
@@ -56,6 +60,7 @@ class PlanningRound:
         self.decider, self._booker, self._supervisor, self._feasibility = decider, booker, supervisor, feasibility
         self._context, self._index, self._space = decider.context, decider.index, decider.space
         self._lifecycle, self._table, self.timeline = booker.lifecycle, decider.table, decider.timeline
+        self._shifter = ReaderShifter(decider.pool, booker)
         self.queue_order = previous_order
         """Job ids. None until a round of this term has told eviction which files they need."""
         self._has_all_bookings = False
@@ -133,6 +138,7 @@ class PlanningRound:
         for job_id in reversed(list(bookings)):
             if booking := bookings.get(job_id):
                 with self._isolate_job(job_id):
+                    self._shifter.relieve_booking(booking)
                     self._supervisor.supervise_booking(self._booker, booking)
                 yield _estimate_work(booking.job) / 4
         self._supervisor.relieve_links(self.timeline)
@@ -154,6 +160,11 @@ class PlanningRound:
                 self._skipped_times[job.site] += job.slot_count * job.time_limit / 2
                 if not position % 1000:
                     yield 1.0
+        for job_id in reversed(list(bookings)):
+            if booking := bookings.get(job_id):
+                with self._isolate_job(job_id):
+                    self._shifter.return_booking(booking)
+                yield 1 / 8
         self.prefetch_requests.sort(
             key=lambda request: self._fair_positions.get(request.job_input.job.job_id, math.inf)
         )
@@ -249,9 +260,11 @@ class PlanningRound:
         elif booking and booking.started_at is not None and not booking.widths:
             pass  # A new leader first hears how many workers the task job holds.
         elif booking and job.spec.files_per_task:
-            self._apply_decision(self.decider.decide_tasks(booking.proposal, urgency, promised_size))
+            self._apply_decision(
+                self._decide_with_shifts(self.decider.decide_tasks, booking.proposal, urgency, promised_size)
+            )
         elif booking:
-            self._apply_decision(self.decider.decide_booking(booking))
+            self._apply_decision(self._decide_with_shifts(self.decider.decide_booking, booking))
         elif closure := self._feasibility.find_closure(job_input):
             lifecycle.assessments[job.job_id] = Assessment(closure)
         elif refusal := self._feasibility.find_refusal(job_input) or self.decider.gate.find_refusal(
@@ -259,9 +272,17 @@ class PlanningRound:
         ):
             lifecycle.end_job(now, job.job_id, JobState.REFUSED, Reason(str(refusal.code), refusal.text))
         elif plans := self._feasibility.list_idle_plans(job_input):
-            self._apply_decision(self.decider.decide_job(plans, urgency, promised_size))
+            self._apply_decision(self._decide_with_shifts(self.decider.decide_job, plans, urgency, promised_size))
         else:
             lifecycle.assessments[job.job_id] = self.preview_job(job_input)
+
+    def _decide_with_shifts(self, decide: Callable[[*ArgumentTs], Decision], *arguments: *ArgumentTs) -> Decision:
+        """Decide again if other jobs' readers can leave the disks that the job lacks."""
+        job = (decision := decide(*arguments)).staging.proposal.job
+        lacks_disks = decision.reason and decision.reason.code in DISK_WAITS
+        if lacks_disks and self._shifter.release_disks(job, self.decider.compute_full_demand(decision)):
+            return decide(*arguments)
+        return decision
 
     def _apply_decision(self, decision: Decision) -> None:
         proposal, booker, code = decision.staging.proposal, self._booker, decision.reason and decision.reason.code
@@ -285,6 +306,8 @@ class PlanningRound:
             booker.update_booking(booking, decision.window)
         elif booking and decision.window:
             booker.grant_tasks(booking, decision.window, decision.width)
+        if booking and decision.is_shifted:
+            booking.shifted_at = self.timeline.now
         if code is WaitCause.CACHE and not decision.needs_prefetch:
             self._claim_space(proposal)
         elif code not in _START_WAITS or booking:

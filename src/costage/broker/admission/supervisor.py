@@ -166,7 +166,7 @@ class Replanner:
                 self._lifecycle.end_attempt(now, booking, JobState.REVOKED, reason)
 
     def _repair_sources(self, booker: Booker, booking: Booking, is_missing: Booleans) -> None:
-        """Move reads from a source that has failed or is overbooked, and to local replicas once they are sealed."""
+        """Move reads from a source that has failed or whose bandwidth is overbooked."""
         timeline, proposal, index, job_id = booker.timeline, booking.proposal, self._index, booking.job.job_id
         now, job_input = timeline.now, proposal.job_input
         # A job that has not started returns to the queue if it finds no other space.
@@ -176,12 +176,7 @@ class Replanner:
             get_capacity, demand = partial(timeline.get_free_amount, job_id), timeline.used_intervals[job_id].demand
             rates = ((key, rate) for key, rate in demand.items() if key.kind in (WaitCause.BANDWIDTH, WaitCause.LINK))
             is_impaired = is_missing.any() or any(rate > get_capacity(key) + 1 for key, rate in rates)
-            is_filled = (
-                not proposal.is_local and (index.sealed[job_input.file_ids] & index.site_bits[proposal.site]).all()
-            )
-            if (is_impaired or is_filled) and (
-                reads := self._proposer.propose_reads(job_input, proposal.site, get_capacity)
-            ):
+            if is_impaired and (reads := self._proposer.propose_reads(job_input, proposal.site, get_capacity)):
                 return booker.update_booking(booking, Staging(reads))
         demand = booker.costs.compute_demand(proposal, booking.held_worker_count)
         is_infeasible = booking.started_at is None and any(amount > get_capacity(key) for key, amount in demand.items())

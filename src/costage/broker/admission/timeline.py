@@ -80,6 +80,14 @@ class Timeline:
         own_amount = self.used_intervals[job_id].demand.get(resource, 0) if job_id in self.used_intervals else 0
         return self.used[resource].get_free_amount(self.now, self.now) + own_amount
 
+    def get_unpromised_amount(self, job_id: int, duration: float, resource: Resource) -> float:
+        """Return what the time limits and guaranteed starts of the other jobs leave for `duration`."""
+        calendar, interval = self._guaranteed[resource], self._guaranteed_intervals.get(job_id)
+        if interval and resource in interval.demand:
+            calendar = calendar.copy()
+            calendar.add_booking(interval.start, interval.end, -interval.demand[resource])
+        return calendar.get_free_amount(self.now, self.now + duration)
+
     def find_obstacle(self, job_id: int, duration: float, demand: Demand) -> WaitReason | None:
         """Return why the job cannot have `demand` from now on."""
         now = self.now

@@ -1,8 +1,10 @@
 """Proposals, and the bookings that commit them. Pins are derived from the bookings."""
 
+import math
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +19,8 @@ from costage.protocol.service_api import JobReport
 
 NARROWING_TIME = 60.0
 """A job regains its full width this long after its last starved task."""
+_PEAK_TOLERANCE = 2
+"""By this many readers, an even mix of sources varies among consecutive tasks."""
 
 
 class SourceUse(NamedTuple):
@@ -43,6 +47,16 @@ class Proposal:
     def is_local(self) -> bool:
         return self.uses.keys() <= {self.site}
 
+    def compute_loads(self, worker_count: int) -> dict[str, float]:
+        """Return how many of `worker_count` workers keep each source's disks busy."""
+        total_size, full_count, loads = sum(use.size for use in self.uses.values()) or 1, self.job.worker_count, {}
+        for source, (size, reader_count) in self.uses.items():
+            loads[source] = min(worker_count * size / total_size, reader_count)
+            if self.job.spec.files_per_task:  # Consecutive tasks run together, and may all have the same source.
+                peak_count = min(reader_count, full_count) - _PEAK_TOLERANCE
+                loads[source] = max(loads[source], worker_count * peak_count / full_count)
+        return loads
+
     def find_missing_files(self, index: ReplicaColumns) -> Booleans:
         """Return which files are not yet readable at their source."""
         return (self.sources & ~index.get_reachable(self.job_input.file_ids)).astype(np.bool_)
@@ -50,8 +64,11 @@ class Proposal:
 
 def build_proposal(index: ReplicaColumns, job_input: JobInput, site: str, sources: SiteMasks) -> Proposal:
     selections = {source: sources == index.site_bits[source] for source in index.list_sites(sources)}
+    count_readers = job_input.count_readers
+    if job_input.job.spec.files_per_task and len(selections) > 1:
+        count_readers = partial(job_input.count_concurrent_tasks, sources > 0)
     uses = {
-        source: SourceUse(int(job_input.sizes[selection].sum()), job_input.count_readers(selection))
+        source: SourceUse(int(job_input.sizes[selection].sum()), count_readers(selection))
         for source, selection in selections.items()
     }
     for source in index.list_sites(sources[job_input.primary_count :]) if job_input.job.secondary_count else ():
@@ -90,6 +107,10 @@ class Booking:
     """When its last task at a closed site exited, or its last task whose files can be recalled."""
     narrowed_width: int = 0
     narrowed_until: float = 0.0
+    first_read_times: dict[str, float] = field(default_factory=dict)
+    """By source site, since when it has had a rate there."""
+    shifted_at: float = -math.inf
+    """When its readers last moved for disk time."""
 
     @property
     def job(self) -> Job:
@@ -146,6 +167,7 @@ class BookingTable:
             state.job_statuses[plan.job_id].started_at,
         )
         self.bookings[plan.job_id] = Booking(proposal, plan, plan.estimated_start, started_at)
+        self.bookings[plan.job_id].first_read_times = dict.fromkeys(plan.source_rates if started_at else (), 0)
         self._index.pinned[job_input.file_ids] |= sources
 
     def find_needed_files(self, job_input: JobInput) -> Booleans:

@@ -124,6 +124,12 @@ class JobInput:
             return self.worker_count
         return int(self._count_threads(selection).sum())
 
+    def count_concurrent_tasks(self, is_in_window: Booleans, selection: Booleans) -> int:
+        """Like `count_readers`, for the tasks of a window, which start in the order of their indexes."""
+        totals = np.append(0, (self.sum_by_task(selection) > 0)[self.sum_by_task(is_in_window) > 0].cumsum())
+        width = min(self.job.worker_count, len(totals) - 1)
+        return max(int((totals[width:] - totals[: len(totals) - width]).max()), 1)
+
     def limit_readers(self, selection: Booleans, is_placed: Booleans, reader_limit: float) -> Booleans:
         """Return the part of `selection`, in whole shares, that with `is_placed` has at most `reader_limit` readers."""
         if reader_limit >= self.worker_count:
