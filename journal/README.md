@@ -93,6 +93,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [scheduler-rewrite](scheduler-rewrite.md) | The scheduler's rewrite, and the simulation that guided it |
 | [scheduling-policy](scheduling-policy.md) | The scheduling policy |
 | [second-recalls](second-recalls.md) | Four second recalls that the guarantees permitted |
+| [source-decoding](source-decoding.md) | Reconstruction at the source site |
 | [separate-machines](separate-machines.md) | Runs on separate machines |
 | [simulator](simulator.md) | The cluster simulator |
 | [small-files](small-files.md) | The block size of small files |

@@ -95,8 +95,6 @@ around a failed server may fetch 15 MiB instead of 8.
   writer's descriptors; see [large inputs](large-inputs.md).
 - The release and XCache were measured at full rate before [the links carried their rate](separate-machines.md#the-link-forwarder). Repeat both.
 - The scheduler has about 7,000 lines, and must have fewer than the release's 5,858. `protocol/` lacks the design's packages.
-- `find_timely_route` has no measured gain, and is to be deleted.
-- Remote reconstruction transfers 1.8 to 2.5 times the bytes, so [vector scans on a full link](scan-failover.md#what-remains) wait 55 to 63% beside a fault.
 
 ## What integration taught
 

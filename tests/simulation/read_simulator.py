@@ -7,7 +7,8 @@ import random
 from dataclasses import dataclass, field
 from functools import cache
 
-from costage.model.errors import AccessDeniedError
+from costage.blockserver.network.decoder import OPERAND_TIMEOUT
+from costage.model.errors import AccessDeniedError, UnavailableError
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import TAG_SIZE, count_pages
@@ -134,9 +135,16 @@ class ReadSimulator:
             return
         if isinstance(request, Load):
             server.loads.append([source.block_number for source in request.sources])
+        row = request.decoding_row if isinstance(request, Fetch) else None
+        if row and (faults := {self.servers[name].fault for name in row.server_names if name} - {None}):
+            delay += OPERAND_TIMEOUT * ("mute" in faults)
+            self._schedule_event(delay, request, self.planner.handle_failure, UnavailableError("cannot decode"))
+            return
         data, tags = bytearray(), b""
         for part in request.parts if isinstance(request, Fetch) else ():
-            block = server.blocks[part.block_number]
+            block = (self.get_server(part.block_number, request.generation) if row else server).blocks[
+                part.block_number
+            ]
             for offset, length in part.runs or [(0, part.length)]:
                 data += block.data[offset : offset + length]
                 page_tags = block.tags[offset // PAGE_SIZE * TAG_SIZE : count_pages(offset + length) * TAG_SIZE]

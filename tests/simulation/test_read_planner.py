@@ -264,19 +264,26 @@ def test_brief_delay_of_the_other_site_does_not_return_a_reader_to_a_congested_l
     assert [server.sent_bytes for server in simulator.servers.values() if server.site == "west"] == sent_bytes
 
 
-@pytest.mark.parametrize(
-    ("slack", "ping_time", "fault", "expected_factor"),
-    [(0.3, 0, None, 1), (0, 0, None, 8), (0.3, 0.5, None, 8), (0.3, 0, "mute", 8)],
-)
-def test_slow_server_serves_the_pages_that_it_can_deliver_in_time(slack, ping_time, fault, expected_factor):
-    simulator = ReadSimulator({"east": 12})
-    (server := simulator.get_server(3)).rate *= 0.2
-    health = simulator.planner.routes.get_health(server)
-    health.rate, health.pinged_at, health.ping_ended_at, server.fault = server.rate, -ping_time, 0.0, fault
-    read, delivered = simulator.create_read()
-    simulator.planner.request_parts(0.0, read, [(PAGES, slack)])
-    assert simulator.run_until(lambda: delivered, slack + 0.1)
-    assert sum(each.sent_bytes for each in simulator.servers.values()) == expected_factor * 3 * PAGE_SIZE
+@pytest.mark.parametrize("fault", ["killed", "mute", "erased", "slow"])
+@pytest.mark.parametrize("failed_numbers", [(3,), (3, 5), (3, get_parity_number(0))])
+def test_remote_reads_around_failed_servers_move_no_operand_over_the_link(fault, failed_numbers):
+    simulator, keys = ReadSimulator({"west": 10}), [(number, PAGES[1]) for number in range(16)]
+    for server in map(simulator.get_server, failed_numbers):
+        server.fault, server.rate = (None, 0.2 * server.rate) if fault == "slow" else (fault, server.rate)
+    assert simulator.read_parts(keys) < 1.5
+    for server in simulator.servers.values():
+        server.sent_bytes = 0
+    assert simulator.read_parts(keys) < 0.15
+    assert sum(server.sent_bytes for server in simulator.servers.values()) == 16 * 3 * PAGE_SIZE
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("key", [ALL_BLOCKS[3], PAGES])
+def test_remote_reader_finds_the_operand_that_makes_a_decoding_fail(fault, key):
+    simulator = ReadSimulator({"west": 10})
+    simulator.get_server(3).fault, simulator.get_server(5).fault = "killed", fault
+    assert simulator.read_parts([key]) < 1.5
+    assert simulator.get_server(5).corruption_reports == [5] * (fault == "corrupt")
 
 
 @pytest.mark.parametrize(("server_count", "erased_numbers"), [(5, [3]), (12, [3]), (12, [3, 5])])

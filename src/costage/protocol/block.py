@@ -20,7 +20,7 @@ from costage.model.errors import (
     UnavailableError,
 )
 from costage.model.linux import TCP_NOTSENT_LOWAT
-from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
+from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, MAX_PARITY_COUNT, PAGE_SIZE
 from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent
 
 MAGIC = b"CSTG"
@@ -49,6 +49,8 @@ SLOW_RATE_FRACTION = 0.5
 MAX_EXTENT_COUNT = 1024
 MAX_READ_SIZE = 4 * BLOCK_SIZE
 """The largest sum of extent lengths in one page read."""
+MAX_DECODING_SIZE = BLOCK_SIZE
+"""The same for DECODE, whose server holds up to nine times as much."""
 MAX_LOAD_BLOCK_COUNT = 64
 MAX_PENDING_REQUESTS = 4096
 """The most unanswered requests on one connection."""
@@ -73,6 +75,7 @@ class Operation(enum.IntEnum):
     FORWARD = 13
     LOAD = 14
     PING = 15
+    DECODE = 16
 
 
 WRITE_PREFIX = struct.Struct("<Q")
@@ -91,6 +94,7 @@ BODY_LENGTHS: dict[int, range] = {
     Operation.ABORT_WRITE: range(WRITE_PREFIX.size, WRITE_PREFIX.size + 1),
     Operation.LOAD: range(BLOCK_NUMBER.size, BLOCK_NUMBER.size * MAX_LOAD_BLOCK_COUNT + 1, BLOCK_NUMBER.size),
     Operation.PING: range(1),
+    Operation.DECODE: range(1, 2 * EXTENT.size * MAX_EXTENT_COUNT),
     Operation.FORWARD: range(1, 65),
     Operation.MANAGE: range(1, MAX_MESSAGE_SIZE + 1),
 }
@@ -109,6 +113,25 @@ class PieceKey(NamedTuple):
 
 
 NO_PIECE = PieceKey(0, 0)
+
+
+class Decoding(msgspec.Struct, frozen=True, array_like=True):
+    """The body of DECODE."""
+
+    file_size: UInt64
+    data_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_DATA_COUNT)]
+    row: tuple[str, ...]
+    """By column, the server of each operand, and an empty name for the other blocks."""
+    extents: Annotated[bytes, msgspec.Meta(max_length=EXTENT.size * MAX_EXTENT_COUNT)]
+    """As for READ_PAGES. Without any, the header names a whole block."""
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.parity_count <= MAX_PARITY_COUNT or len(self.extents) % EXTENT.size:
+            raise ValueError(f"parity_count is {self.parity_count}, and extents has {len(self.extents)} bytes")
+
+    @property
+    def parity_count(self) -> int:
+        return len(self.row) - self.data_count
 
 
 class RequestHeader(NamedTuple):
@@ -245,6 +268,13 @@ def decode_reply_header(data: Buffer, offset: int) -> tuple[int, int, int, int, 
     if status > len(STATUS_ERRORS) or metadata_length > MAX_MESSAGE_SIZE or data_length > MAX_READ_SIZE:
         raise ProtocolError(f"malformed reply with {status=}, {metadata_length=} and {data_length=}")
     return fields
+
+
+def parse_decoding(body: Buffer) -> Decoding:
+    try:
+        return msgspec.msgpack.decode(body, type=Decoding)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ProtocolError(f"malformed DECODE body: {error}") from None
 
 
 def encode_block_numbers(numbers: Sequence[int]) -> bytes:

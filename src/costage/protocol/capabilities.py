@@ -54,6 +54,8 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     """The reserved rate of the whole job, over all of its workers."""
     is_service: bool = False
     """A service needs no grants, and may manage the server."""
+    is_delegated: bool = False
+    """A block server reads for the user, so its reads continue the scans of the user's own connections."""
 
 
 def compute_proof(secret: bytes, server_name: str, challenge: bytes) -> bytes:

@@ -10,6 +10,8 @@ import struct
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any, TypeVar
 
+import msgspec
+
 from costage.model.config import split_address
 from costage.model.errors import CostageError, IntegrityError, InternalError, ProtocolError
 from costage.model.records import Capability
@@ -24,6 +26,7 @@ from costage.protocol.block import (
     STATUS_OK,
     WRITE_PREFIX,
     ConnectionFailedError,
+    Decoding,
     Operation,
     PieceKey,
     decode_reply_header,
@@ -174,6 +177,23 @@ class BlockConnection:
         request = self._add_request(length, callback, context)
         body = encode_extents(extents)
         header = encode_request_header(Operation.READ_PAGES, len(body), request.request_id, key, 0, grant, slack)
+        self._send_soon(header + body)
+        return request
+
+    def read_decoded(
+        self,
+        key: PieceKey,
+        grant: bytes,
+        block_number: int,
+        decoding: Decoding,
+        length: int,
+        callback: Callable[[PendingRequest], None],
+        context: Any = None,
+        slack: float = 0.0,
+    ) -> PendingRequest:
+        """Like `read_block` or `read_pages`, but the server reconstructs the data from others at its site."""
+        request, body = self._add_request(length, callback, context), msgspec.msgpack.encode(decoding)
+        header = encode_request_header(Operation.DECODE, len(body), request.request_id, key, block_number, grant, slack)
         self._send_soon(header + body)
         return request
 

@@ -26,13 +26,14 @@ class Loader:
         self.account = disk.background_account
         self.loads: dict[int, tuple[PieceKey, PieceLoad]] = {}
         """The unanswered loads, by request id."""
+        self._is_delegated = False
         self._disk = disk
         self._send_result = send_result
         self._scans: dict[PieceKey, list[PieceScan]] = {}
         self._operations: dict[ReadReply, DiskOperation] = {}
 
     def set_claims(self, claims: Claims) -> None:
-        self.account = self._disk.scheduler.get_account(claims)
+        self.account, self._is_delegated = self._disk.scheduler.get_account(claims), claims.is_delegated
         for scan in itertools.chain(*self._scans.values()):
             scan.account = self.account
 
@@ -55,7 +56,7 @@ class Loader:
 
     def fetch_segments(self, reply: ReadReply, segments: list[BlockSegment], callback: Callback) -> None:
         """Call `callback` once `reply`, which lacks `segments`, may continue."""
-        disk, now, scans = self._disk, time.monotonic(), self._scans.get(reply.key, ())
+        disk, now, scans = self._disk, time.monotonic(), self._list_scans(reply.key)
 
         def wait_for_block(piece: PieceFile, number: int) -> bool:
             scan = find_reading_scan(max(now, reply.deadline), scans, number)
@@ -81,7 +82,7 @@ class Loader:
         """`reply` was sent, cancelled or has failed."""
         if operation := self._operations.pop(reply, None):
             self._disk.scheduler.remove_operation(operation)
-        if reply.is_finished and (scans := self._scans.get(reply.key)):
+        if reply.is_finished and (scans := self._list_scans(reply.key)):
             now, runs = time.monotonic(), self._disk.runs
             for number in reply.list_block_numbers():
                 scan = find_reading_scan(max(now, reply.deadline), scans, number)
@@ -96,6 +97,9 @@ class Loader:
         while self.loads:
             self.loads.popitem()[1][1].callback = None
         self._remove_scans(lambda _: True)
+
+    def _list_scans(self, key: PieceKey) -> list[PieceScan]:
+        return self._disk.runs.list_scans(self.account, key) if self._is_delegated else self._scans.get(key, [])
 
     def _remove_scans(self, predicate: Callable[[PieceScan], bool]) -> None:
         for scan in (removed := list(filter(predicate, itertools.chain(*self._scans.values())))):

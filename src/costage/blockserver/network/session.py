@@ -15,6 +15,7 @@ from OpenSSL import SSL
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.store import PendingWrite
 from costage.blockserver.network.channel import Channel
+from costage.blockserver.network.decoder import Decoder
 from costage.blockserver.network.dispatcher import Dispatcher
 from costage.blockserver.network.outbox import Outbox
 from costage.blockserver.network.reply import ReadReply
@@ -30,6 +31,7 @@ from costage.protocol.block import (
     MAX_SLACK,
     REQUEST_HEADER,
     WRITE_PREFIX,
+    Decoding,
     Operation,
     RequestHeader,
     ServerBusyError,
@@ -38,6 +40,7 @@ from costage.protocol.block import (
     decode_extents,
     decode_hello,
     decode_request_header,
+    parse_decoding,
 )
 from costage.protocol.capabilities import PROOF_SIZE, CapabilityAuthority
 
@@ -50,6 +53,7 @@ MAX_OPEN_WRITES = 256
 MAX_TASKS = 1024
 _MAX_CACHED_GRANTS = 64
 _READ_OPERATIONS = Operation.READ_BLOCK, Operation.READ_PAGES, Operation.LOAD
+_Operation = Callable[[], Awaitable[ReadReply | bytes | None]]
 
 
 @dataclass(frozen=True)
@@ -64,6 +68,7 @@ class ServerContext:
     disk: Disk
     dispatcher: Dispatcher
     forwarder: Forwarder
+    decoder: Decoder
     handle_management: Callable[[memoryview], Awaitable[bytes]]
 
 
@@ -246,9 +251,17 @@ class ConnectionHandler:
                 self._start_task(request_id, lambda: self._commit_write(*arguments))
             case Operation.MANAGE:
                 self._check_expiry()
-                task = self._start_task(request_id, lambda: self._server.handle_management(body))
-                self._cancellable_tasks[request_id] = task
-                task.add_done_callback(lambda _: self._cancellable_tasks.pop(request_id, None))
+                self._start_cancellable_task(request_id, lambda: self._server.handle_management(body))
+            case Operation.DECODE:
+                self._authorize_read(request)
+                decoding = parse_decoding(body)
+                self._start_cancellable_task(request_id, lambda: self._decode_parts(request, decoding))
+
+    async def _decode_parts(self, request: RequestHeader, decoding: Decoding) -> ReadReply:
+        deadline = time.monotonic() + request.slack
+        reply = await self._server.decoder.decode_parts(self._outbox.claims, request, decoding)
+        reply.deadline = deadline
+        return reply
 
     async def _receive_block(self, request: RequestHeader) -> None:
         # The next request is read only after this block is written, which orders a commit after its blocks and
@@ -317,15 +330,22 @@ class ConnectionHandler:
     def _check_block(self, request: RequestHeader) -> None:
         self._disk.store.check_block(self._disk.store.open_piece(request.key), request.block_number)
 
-    def _start_task(self, request_id: int, operation: Callable[[], Awaitable[bytes | None]]) -> asyncio.Task[None]:
+    def _start_cancellable_task(self, request_id: int, operation: _Operation) -> None:
+        task = self._cancellable_tasks[request_id] = self._start_task(request_id, operation)
+        task.add_done_callback(lambda _: self._cancellable_tasks.pop(request_id, None))
+
+    def _start_task(self, request_id: int, operation: _Operation) -> asyncio.Task[None]:
         task = asyncio.create_task(self._send_result(request_id, operation))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
 
-    async def _send_result(self, request_id: int, operation: Callable[[], Awaitable[bytes | None]]) -> None:
+    async def _send_result(self, request_id: int, operation: _Operation) -> None:
         try:
-            self._outbox.send_message(request_id, await operation() or b"")
+            if isinstance(result := await operation(), ReadReply):
+                self._outbox.add_read(result, result.deadline)
+            else:
+                self._outbox.send_message(request_id, result or b"")
         except CostageError as error:
             self._outbox.send_error(request_id, error)
         except Exception as error:

@@ -46,6 +46,8 @@ class ServerHealth:
     is_silent: bool = False
     """Whether a ping is unanswered although other servers of the site have answered theirs."""
     avoided_until: float = -math.inf
+    decoding_retry_at: float = -math.inf
+    """Until then, the client fetches the operands that the server would have combined."""
     pinged_at: float = -math.inf
     ping_ended_at: float = -math.inf
     """Infinite while the ping is pending."""

@@ -38,6 +38,13 @@ class Route(NamedTuple):
     """The data block that a second parity block replaces."""
 
 
+class DecodingRow(NamedTuple):
+    """The fields of a `Decoding` that name the operands."""
+
+    data_count: int
+    server_names: tuple[str, ...]
+
+
 @dataclass(slots=True, eq=False)
 class LoadPlan:
     """The blocks that a scan has asked servers to load. Reads of these blocks take the same routes."""
@@ -176,6 +183,8 @@ class Fetch(PieceRequest):
     parts: list[Part] = field(default_factory=list)
     length: int = 0
     extent_count: int = 0
+    decoding_row: DecodingRow | None = None
+    """Set if the server reconstructs the parts."""
 
 
 Request = Ping | Load | Fetch

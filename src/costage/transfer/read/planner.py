@@ -11,9 +11,17 @@ from dataclasses import dataclass, field
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, IntegrityError, InternalError
 from costage.model.striping.geometry import get_block_extent
 from costage.model.striping.tags import TAG_SIZE, Buffer, count_pages
-from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, BlockMissingError, DiskError
+from costage.protocol.block import (
+    MAX_DECODING_SIZE,
+    MAX_EXTENT_COUNT,
+    MAX_READ_SIZE,
+    BlockMissingError,
+    ConnectionFailedError,
+    DiskError,
+)
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.read.parts import (
+    DecodingRow,
     Fetch,
     Load,
     PageRuns,
@@ -60,7 +68,7 @@ class ReadPlanner:
         self._started_parts: dict[Part, None] = {}
         self._scans: dict[Read, None] = {}
         self._requests: dict[Load | Fetch, None] = {}
-        self._open_fetches: dict[tuple[Read, str, int], Fetch] = {}
+        self._open_fetches: dict[tuple[Read, str, int, DecodingRow | None], Fetch] = {}
         """The page fetches in `_commands`, which can take more parts."""
         self._retry_at = math.inf
         """When the parts without a healthy route are planned again."""
@@ -149,7 +157,9 @@ class ReadPlanner:
             self._detach_request(request)
             if isinstance(error, InternalError):
                 request.read.file.internal_error = error
-        if not isinstance(error, _BLOCK_ERRORS):
+        if isinstance(request, Fetch) and request.decoding_row and not isinstance(error, ConnectionFailedError):
+            self._stalls.record_decoding_failure(now, request)
+        elif not isinstance(error, _BLOCK_ERRORS):
             self._stalls.record_failure(now, request, error)
         else:
             self._stalls.record_reply(now, request, 0.0, request.health.rate)
@@ -273,14 +283,13 @@ class ReadPlanner:
         read, number = part.read, part.block_number
         current = read.plan.routes.get(number) or (part.route if keeps_route else None)
         route, is_healthy = self.routes.choose_route(now, read, number, current, reuses_blocks=not part.runs)
-        # The operands of a reconstruction multiply the bytes, unless the reader needs them too.
-        is_detour = route and route.detour_cost and route != current and not read.fetches_whole_stripes
-        if is_detour and (direct_route := self.routes.find_timely_route(now, part)):
-            route, is_healthy = direct_route, False
         if not is_healthy:
             self._retry_at = min(self._retry_at, now + _RETRY_INTERVAL)
             self.next_tick_at = min(self.next_tick_at, self._retry_at)
         if route is not None and route.sources[-1].block_number < 0:
+            if row := self.routes.find_decoding_row(now, part, route):
+                part.route = route
+                return self._fetch_part(now, part, route.sources[-1], part.needed_at, row)
             return self._reconstruct_part(now, part, route)
         if route is not None and part.operands and has_failed_source(read.file, route):
             # The reconstruction continues beside the retry, since it may take longer than the retry interval.
@@ -298,7 +307,7 @@ class ReadPlanner:
         inputs = [(source, clip_runs(part.runs, source.block_length)) for source in route.sources]
         inputs = [(source, runs) for source, runs in inputs if runs or not part.runs]
         partner = None if part.runs or route.absent_number is None else read.parts.get((route.absent_number, ()))
-        if route != part.route:
+        if route != part.route or not part.operands:
             part.route = route
             operands = [
                 self._get_part(read, source.block_number, runs)
@@ -307,7 +316,7 @@ class ReadPlanner:
                 for source, runs in inputs
             ]
             # Two missing blocks of a stripe need the same two parity blocks.
-            if partner and partner.route and partner.route.sources[-2:] == route.sources[-2:]:
+            if partner and partner.operands and partner.route and partner.route.sources[-2:] == route.sources[-2:]:
                 operands[-2:] = partner.operands[-2:]
             self._set_operands(part, operands)
         for operand, (source, _) in zip(part.operands, inputs, strict=True):
@@ -316,20 +325,25 @@ class ReadPlanner:
             self._start_part(now, partner)
         self._finish_reconstruction(now, part)
 
-    def _fetch_part(self, now: float, part: Part, source: Source, needed_at: float) -> None:
+    def _fetch_part(
+        self, now: float, part: Part, source: Source, needed_at: float, row: DecodingRow | None = None
+    ) -> None:
         if part.get_verified_data():
             return
-        if part.fetches and any(fetch.server.name == source.server_name for fetch in part.fetches):
+        if part.fetches and any(
+            each.server.name == source.server_name and each.decoding_row == row for each in part.fetches
+        ):
             return
-        key, can_share = (part.read, *source[:2]), bool(part.runs) and not part.needs_own_fetch
+        key, can_share = (part.read, *source[:2], row), bool(part.runs) and not part.needs_own_fetch
         fetch = self._open_fetches.get(key) if can_share else None
         if (
             fetch not in self._requests
-            or fetch.length + part.length > MAX_READ_SIZE
+            or fetch.length + part.length > (MAX_DECODING_SIZE if row else MAX_READ_SIZE)
             or fetch.extent_count + len(part.runs) > MAX_EXTENT_COUNT
         ):
             server = part.read.file.servers[source.server_name]
             fetch = Fetch(server, self.routes.get_health(server), part.read, source.generation, now, math.inf)
+            fetch.decoding_row = row
             self._add_request(now, fetch, needed_at)
             if can_share:
                 self._open_fetches[key] = fetch
@@ -378,6 +392,9 @@ class ReadPlanner:
                 self._withdraw_part(part)
             elif part.verify_reply(part_data, part_tags):
                 self._complete_part(now, part, part_data, part_tags)
+            elif fetch.decoding_row:
+                self._stalls.record_decoding_failure(now, fetch)
+                corrupt_parts.append(part)
             else:
                 self._record_corruption(now, part.read.file, fetch.server.name, fetch.generation, part.block_number)
                 corrupt_parts.append(part)

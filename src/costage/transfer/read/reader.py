@@ -10,7 +10,7 @@ from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import MAX_DATA_COUNT
 from costage.model.striping.tags import TaggedBlock
-from costage.protocol.block import PieceKey
+from costage.protocol.block import Decoding, PieceKey, encode_extents
 from costage.transfer.connection import BlockConnection, PendingRequest, wait_while_receiving
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.pacer import FetchPacer
@@ -157,10 +157,13 @@ class BlockReader:
             duration = max(request.last_needed_at - request.needed_at, 0.0)
             return connection.load_blocks(key, file.grant, numbers, duration, callback, request, slack)
         slack += request.read.deadline_shift
-        if not request.extent_count:
-            number = request.parts[0].block_number
-            return connection.read_block(key, file.grant, number, request.length, callback, request, slack)
+        number = request.parts[0].block_number
         extents = [extent for part in request.parts for extent in part.list_extents()]
+        if row := request.decoding_row:
+            decoding = Decoding(file.size, *row, encode_extents(extents))
+            return connection.read_decoded(key, file.grant, number, decoding, request.length, callback, request, slack)
+        if not extents:
+            return connection.read_block(key, file.grant, number, request.length, callback, request, slack)
         return connection.read_pages(key, file.grant, extents, request.length, callback, request, slack)
 
     def _handle_reply(self, pending: PendingRequest) -> None:

@@ -6,18 +6,14 @@ from collections.abc import Iterator, Mapping
 
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.read.health import ServerHealth, SiteHealth
-from costage.transfer.read.parts import WHOLE_BLOCK, Part, Read, Route, Source
+from costage.transfer.read.parts import WHOLE_BLOCK, DecodingRow, Part, Read, Route, Source
 from costage.transfer.read.sources import ReplicaDescription, SourceFile
 
 _PARITY_COST = 0.25
 """For each parity block. It is also the difference in backlog, in seconds, that moves a load to another disk."""
 _UNPLANNED_SITE_COST = 4.0
 """Only the link to the first replica is reserved."""
-_LINK_OPERANDS_COST = 5.0
-"""For operands that cross a link although the reader does not need them."""
 _MAX_BACKLOG_COST = 3.0
-_SLOW_SEEK_TIME = 0.06
-_MAX_PING_AGE = 1.0
 
 
 def find_source(file: SourceFile, replica: ReplicaDescription, number: int) -> Source:
@@ -45,10 +41,6 @@ class RouteFinder:
             health = self.servers[server.name] = ServerHealth(site)
             site.servers.append(health)
         return health
-
-    def get_round_trip(self, replica: ReplicaDescription) -> float:
-        site = self._sites.get(replica.layout.site)
-        return site.round_trip if site else 0.0
 
     def choose_route(
         self,
@@ -79,24 +71,19 @@ class RouteFinder:
                     cost, route = other_cost, other
         return route if cost < math.inf else None, cost <= _MAX_BACKLOG_COST
 
-    def find_timely_route(self, now: float, part: Part) -> Route | None:
-        """Return the direct route if its server is at most slow, and can still deliver `part` by its deadline."""
-        file = part.read.file
-        name, _, number, _ = (route := self._find_direct_route(file, part.block_number)).sources[0]
-        if (server := file.servers.get(name)) is None or (name, number) in file.block_failures:
+    def find_decoding_row(self, now: float, part: Part, route: Route) -> DecodingRow | None:
+        """Return the operands of `route` if its last server should reconstruct `part`, to spare a link their bytes."""
+        file, decoder = part.read.file, route.sources[-1]
+        if len(route.sources) == 1 or part.operands or part.read.fetches_whole_stripes:
             return None
-        health = self.get_health(server)
-        if health.get_cost(now, is_loaded=True) or health.pinged_at < now - _MAX_PING_AGE:
+        if any(each.generation != decoder.generation or each.server_name not in file.servers for each in route.sources):
             return None
-        deadline = part.needed_at - health.site.round_trip - _SLOW_SEEK_TIME
-        if part.route == route:
-            return route if now < deadline else None
-        # Only a ping shows a queue on the way to the server.
-        idle_at = max(health.idle_at, now + max(health.get_ping_delay(now), 0.0)) + part.length / health.rate
-        if idle_at >= deadline or health.ping_ended_at > now:
+        health = self.get_health(file.servers[decoder.server_name])
+        if not health.site.round_trip or now < health.decoding_retry_at:
             return None
-        health.idle_at = idle_at
-        return route
+        layout = next(replica.layout for replica in file.replicas if replica.generation == decoder.generation)
+        names = {layout.get_column(source.block_number): source.server_name for source in route.sources}
+        return DecodingRow(layout.data_count, tuple(names.get(column, "") for column in range(len(layout.rows[0]))))
 
     def describe_sources(self, file: SourceFile, number: int) -> list[str]:
         """Return why sources of the block's stripe cannot be read."""
@@ -158,8 +145,6 @@ class RouteFinder:
             layout, detour_cost = replica.layout, _UNPLANNED_SITE_COST * bool(replica_index)
             cost, source = rate_source(replica, number)
             yield cost, Route((source,), detour_cost)
-            if self.get_round_trip(replica) and not read.fetches_whole_stripes:
-                detour_cost += _LINK_OPERANDS_COST
             stripe_index = layout.get_stripe_index(number)
             siblings = [
                 rate_operand(replica, each)

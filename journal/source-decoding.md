@@ -1,0 +1,36 @@
+# Reconstruction at the source site
+
+## The problem
+
+A read of pages around a slow or failed disk needs the same pages of eight blocks. For a reader at another site they all crossed the link:
+1.9 times its bytes for one disk of a row, and 2.5 for two. Four vector scans on a link of 250 MB/s waited 55% beside a slow disk and 63% with a host down.
+The release waited 41 and 64%, because it left more reads on the slow disk.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Leave reads on the slow disk while it can meet their deadlines (`find_timely_route`), and delay a failover over a link by 1 s | This was the design. It had no measured gain, and does nothing for a lost host. Deleted, with the route cost for operands on a link. |
+| Fetch the whole span, so that the operands are needed anyway | Not built: three to ten times the bytes. |
+| Each operand's server pushes its pages to one of them | Not built: it needs a rendezvous, and saves only a round trip inside the site. |
+| **The parity block's server reads the operands and sends the result** | Chosen. It runs the client's own planner on a layout of one row, so there is no second decoder. |
+
+The server reads with the client's claims, marked as delegated. Without that mark, no read would release the parity blocks that the client's connection has loaded.
+
+A failed decoding does not say which operand is at fault. The client then fetches the operands itself, which finds the fault as before. Our first
+version instead avoided the decoding server when its reply was late, and a mute operand so cost 2.2 s instead of 1.2.
+
+## Results
+
+One run each, on 5 cores of a busy machine.
+
+| Four vector scans of 35% on 250 MB/s and 30 ms | Before | After |
+| --- | --- | --- |
+| 20 disks, one of them slow, no loss: mean wait; link bytes a byte | 8.2%; 1.16 | 3.9, 4.7%; 1.07 |
+| The same without a fault | | 3.3%; 1.07 |
+| `benchmarks.disks remote --file-count 4 --file-size 750MB`, 10 disks and 0.1% loss: a slow disk; a host down | 55%; 63% | 16.8%; 36.8% |
+| The same without a fault | | 13.0% |
+
+The last two rows' workers run for 5 s, on a link that is 85% full.
+
+By accident we also ran the new client against old servers, which close the connection at the unknown operation. It read correct data, and waited 19 to 26%.
