@@ -18,6 +18,7 @@ import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
+from costage.client.io_thread import run_coroutine
 from costage.client.read import file as file_module
 from costage.client.read.budget import WORKER_BUDGET, BlockBudget
 from costage.client.read.file import announce_files, open_input
@@ -275,6 +276,21 @@ def test_mount_fetches_local_runs_whole_so_that_servers_need_not_hold_them(sessi
         loaded_size = (window := get_window(file))._loaded_end * BLOCK_SIZE
         assert file.pread(4 * BLOCK_SIZE, 2 * BLOCK_SIZE) == CONTENT[4 * BLOCK_SIZE : 6 * BLOCK_SIZE]
         wait_until(lambda: window.fetched_size >= loaded_size > 16 * BLOCK_SIZE)
+
+
+def test_scan_through_a_sink_reads_ahead_although_each_read_reopens_the_file(session, new_process, monkeypatch):
+    """The kernel releases a handle asynchronously, so the next open may come first."""
+    monkeypatch.setattr("costage.client.read.stream._REOPEN_TIME", 60.0)
+    with open_input(session, "/data/large", timeout=20) as first_file:
+        first_file.attach_sink(EvictingSink())
+        with open_input(session, "/data/large", timeout=20) as file:
+            file.attach_sink(EvictingSink())
+    for offset in range(5000, 6 * BLOCK_SIZE, 300_000):
+        with open_input(session, "/data/large", timeout=20) as file:
+            file.attach_sink(EvictingSink())
+            assert file.pread(offset, 100_000) == CONTENT[offset : offset + 100_000]
+        run_coroutine(asyncio.sleep(0.01))  # The I/O thread ends the scans of a closed stream.
+    wait_until(lambda: get_window(file).fetched_size > 10 * BLOCK_SIZE)
 
 
 def test_next_pass_is_pinned_only_behind_the_reader_and_until_it_starts(session, reserved_process, monkeypatch):

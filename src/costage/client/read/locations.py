@@ -21,7 +21,7 @@ from costage.client.session import Session
 from costage.client.worker_share import get_worker_thread_count, is_share_path
 from costage.model.errors import CostageError, IntegrityError, PathNotFoundError, UnavailableError, VersionConflictError
 from costage.model.paths import is_output_path
-from costage.model.striping.geometry import Layout
+from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, Layout
 from costage.model.units import format_duration
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.protocol.user_api import LocatedFile, LocateFiles, Locations, OutputLease, PartialResult
@@ -121,8 +121,12 @@ class Locator:
 
     def open_connections(self, file: RemoteFile) -> None:
         """A sparse reader's first reads, and a failover, would wait for one handshake after another."""
-        if file.is_reserved:
+        if file.is_reserved or self._is_large_remote_file(file):
             self._loop.call_soon_threadsafe(self._connect_first_row, file.source)
+
+    def _is_large_remote_file(self, file: RemoteFile) -> bool:
+        replicas = file.source.replicas if file.source.size > MAX_DATA_COUNT * BLOCK_SIZE else ()
+        return any(replica.layout.site != self._session.site for replica in replicas[:1])
 
     def get_cached_file(self, path: str) -> RemoteFile | None:
         file = self._cache.get(path) or self._unopened_files.get(path)

@@ -16,7 +16,7 @@ _MAX_LOAD_DISTANCES = (160 * BLOCK_SIZE, 512 * BLOCK_SIZE)
 """For a dense and for a very sparse scan. They bound the servers' memory."""
 _MAX_FETCH_DISTANCE = 512 * BLOCK_SIZE
 _UNPACED_WINDOW_SIZE = 48 * BLOCK_SIZE
-"""For a reader without a reservation. More would only push blocks out of the CPU's cache."""
+"""Of the bytes that a reader without a reservation takes. More would only push blocks out of the CPU's cache."""
 MAX_MEAN_GAP = 4 * BLOCK_SIZE
 """A hard disk reads through this much in less than two seeks. Sparser reads skip instead."""
 _MAX_GAP = 32 * BLOCK_SIZE
@@ -134,7 +134,8 @@ class Scan:
     def compute_fetch_distance(self, rate: float, is_reserved: bool) -> int:
         """Return how far ahead the client fetches, if it `needs_span`."""
         if not is_reserved:
-            return int(min(READ_AHEAD_TIME * rate + BLOCK_SIZE, self._get_distance_limit(), _UNPACED_WINDOW_SIZE))
+            max_distance = min(_UNPACED_WINDOW_SIZE / self.coverage, _MAX_FETCH_DISTANCE)
+            return int(min(READ_AHEAD_TIME * rate + BLOCK_SIZE, self._get_distance_limit(), max_distance))
         # A job's workers start together, and a link has little more than their reserved rate.
         limit = _INITIAL_FETCH_TIME * rate * self.is_from_beginning + self.span / 2
         # A sparse reader passes a whole cluster of events at once.

@@ -54,9 +54,11 @@ class StreamTable:
             shared_stream = self._shared_streams.setdefault(stream.file, stream)
             shared_stream.sink = sink
             shared_stream.add_handle(handle_id)
-        if shared_stream is not stream:
-            stream.close(handle_id)
-        return shared_stream
+            if self.closed_streams.get(stream.file) is shared_stream:
+                del self.closed_streams[stream.file]
+            if shared_stream is not stream:
+                stream.end_scans()  # Closed, it would take the place of the shared one in `closed_streams`.
+            return shared_stream
 
 
 class Stream:
@@ -147,7 +149,7 @@ class Stream:
             return
         streams, loop, scans = self._table.closed_streams, self._context.loop, self._detector.scans
         for cursor in [self._spare_cursor, *self._cursors.copy().values()]:
-            cursor.window.used_at, cursor.target = -math.inf, None
+            cursor.window.used_at = -math.inf
         size = self.file.source.size
         if may_continue := any(scan.position < size for scan in scans) if scans else self.file not in streams:
             # No open can claim the stream that this one replaces, so its buffers are of no use.
@@ -162,7 +164,7 @@ class Stream:
             if open_count == self._open_count and not self._handle_ids:
                 if self._table.closed_streams.get(self.file) is self:
                     del self._table.closed_streams[self.file]
-                self._end_scans()
+                self.end_scans()
 
     def _discount_repeated_bytes(self, reader: Hashable, access: Access) -> None:
         """The eviction of a hole can take pages from the read that has just requested them, which then asks again."""
@@ -221,7 +223,8 @@ class Stream:
             cursor.window.scan, cursor.window.sink = new_scan, cursor.window.sink or self._create_sink()
             self._cursors[new_scan] = cursor
 
-    def _end_scans(self) -> None:
+    def end_scans(self) -> None:
+        """The caller holds the lock."""
         self._detector, self._sequential_end = ScanDetector(self.file.source.size), -1
         self._update_cursors()
         self._spare_cursor.window.shrink_window(0)
@@ -238,7 +241,7 @@ class Stream:
             self._read_ahead.claim_window(self.file)
             if not (self.sink and window.sink):
                 window.replace_sink(self._create_sink())
-            self._end_scans()
+            self.end_scans()
             self._spare_cursor = _Cursor(window)
             if window.scan:
                 window.scan.updated_at = now  # The time between two files says nothing about the rate.
@@ -274,7 +277,7 @@ class Stream:
 
     def _move_windows(self, cursor: _Cursor, scan: Scan, target: Target) -> None:
         """Between the holes of a sink, a reader with a reservation is assumed to continue at its rate."""
-        if cursor.window.sink and self._context.monitor.rate:
+        if cursor.window.sink and self._context.monitor.rate and self._handle_ids:
             unseen_span = min(int((time.monotonic() - target.time) * target.rate), target.fetch_distance)
             if unseen_span < target.fetch_distance:
                 self._schedule_move(cursor, target, min(_BATCH_TIME, _MAX_SINK_STEP / target.rate))
