@@ -53,6 +53,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [job-environments](job-environments.md) | Job environments |
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
 | [large-inputs](large-inputs.md) | User commands on large inputs |
+| [log-archive](log-archive.md) | Archiving the control log on block servers |
 | [output-space](output-space.md) | Output space is booked at admission |
 | [scan-admission](scan-admission.md) | Booking the span of scans |
 | [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
@@ -79,7 +80,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [read-efficiency](read-efficiency.md) | The cost of a cached read |
 | [reader-leases](reader-leases.md) | Readers of an output that is replaced |
 | [recall-benchmarks](recall-benchmarks.md) | Benchmarks that can detect thrash, the stampede and idle drives |
-| [recovery](recovery.md) | Outputs after the loss of control state |
+| [recovery](recovery.md) | The search for outputs, which the log archive has replaced |
 | [redundancy](redundancy.md) | Restoring redundancy |
 | [reported-finds](reported-finds.md) | Reported finds that are still open |
 | [restriping](restriping.md) | Draining a server whose rows have no spare |

@@ -8,8 +8,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| K2 | One site fails while a second is reverted with its memory and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | `test_output_survives_the_loss_of_one_site_and_the_reversion_of_another` |
-| D10 | All control state and both replicas of an output are lost, and a surviving disk has the tombstone of a move since the backup. The output [counts as removed](bug-restore-removes-lost-output.md), so datasets shrink. | `test_lost_output_that_has_moved_since_the_backup_stays_listed` |
+| K2 | One site fails while a second is reverted with its memory and its block servers, and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | |
 
 ## Wrong answers
 
@@ -34,16 +33,13 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
 | K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |
 | R17-5 | A command does not wait for its helper, whose child then gets SIGKILL from a handler or `PR_SET_PDEATHSIG`. The task [fails, sometimes by chance](bug-r17-5-helper-kills-its-child.md). The fix of unnoticed background kills caused it. | `test_terminated_helper_may_kill_its_child` |
-| K48 | A completed job is newer than the restored backup, and all control state was lost. Its outputs need `--allow-incomplete`. | `test_result_of_a_job_after_the_backup_stays_complete` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
 | copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`, since [its disk may be old](bug-tape-first-reads-logged-as-lost.md). Nothing is read twice. | `test_reboot_does_not_make_first_reads_count_as_lost_copies` |
 | outside 9 | Only one file is requested while a remote recall command calls every file missing. The intact file fails until a retry; [a bad file looks the same](tape-limits.md). | `test_lost_namespace_of_a_recall_command_fails_no_lone_file` |
-| K21 | All control state is lost, layouts have changed since the backup, and there is no space for copies. The restore's search stays open. | `test_search_without_any_later_state_ends_on_full_disks` |
 | K54 | Open, replaced outputs exceed a quarter of a site, their reader reaches no agent for 5 minutes, or both of their sites are lost in turn. Their reads fail. | `test_open_replaced_outputs_may_exceed_a_quarter_of_a_site` |
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
 | R21-2 | After `retry --exclude`, a task opens its earlier output without truncation, only to replace it. [It fails](bug-r21-2-replacement-after-an-exclusion.md). The fix of R18-5 caused it. | `test_task_may_touch_and_replace_its_output_after_an_exclusion` |
-| R9-7 | A job read outputs that the restored backup lacks. A repetition under its `--name` is refused, since their ids have changed. | `test_job_on_outputs_after_the_backup_can_be_repeated_under_its_name` |
 | T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](bug-t12-6-saves-take-reserved-space.md), and it fails. | `test_other_users_take_no_reserved_output_space` |
 | late start | A job is cancelled, also by a ban, while its site's agent is down. Its workers hear only from that agent, so their commands go on, and assigned tasks and `{file}` runs start. They can write local files, but no output. | `test_no_command_starts_after_a_cancellation_while_the_agent_is_down` |
 | trial 7 | A job without `--output` is cancelled, or loses a supervisor. Its snapshot of up to 50 MB, or that supervisor's copies, stay in `.costage-USER/` until the user removes them. | |
@@ -62,11 +58,8 @@ None has a test yet.
 Models found these by reading, or saw them once. None has been tried.
 
 - One read of a replaced output never ended, after disks at both of its sites were lost 16 s apart.
-- After two upgrades, a restore of the oldest backup awaited drained, erased servers again.
 - A rename of a file that another mount has open for appending once left the target incomplete, and recreated an empty source.
-- After the loss of all control state, the retry of a job that completed after the backup can repeat an append. After any restore of such a job, a file in its
-  directory that a user has since updated does not move aside, and a rerun may overwrite it. See [T18-4](bug-t18-1-t18-4-restore-of-a-completed-job.md).
-- After a restore, the removal of a result that a user has corrected may reopen no task.
+- After the restore of a backup without the [log archive](log-archive.md), the retry of a job that completed since can repeat an append.
 - `costage logs` may wait on the stopped agent of a closed site.
 
 ## Checks

@@ -1,0 +1,43 @@
+# Archiving the control log
+
+**Problem.** After a loss of control state, [a search](recovery.md) rebuilt a third history from labels, markers, tombstone files and guessed stripe widths,
+and `restore --force` merged two more. 30 source files knew of it, and 48 of 344 bug entries mention a restore. It recovered only outputs, so D10, K21, K48
+and R9-7 stayed open. Each save also wrote a label file, with two fsyncs, on four or more disks, and packed outputs would have needed a new search.
+
+**Decision.** Deltas already form a digest chain, so two block servers of each site store them. [The manual](../docs/recovery.md) has the rules.
+`ArchivePlanner` and `ChainSelector` decide without I/O.
+
+## Options
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| When to send a delta | After etcd's commit: one more round trip, as for a label. Every copy is then a prefix of etcd's log, and a copy that is ahead proves a loss. | During the commit. An uncommitted delta would look like a lost one at every failover, and a replay could apply a request after its deadline. |
+| Which servers a reply awaits | The fastest server of the two fastest sites, and all after 50 to 500 ms: 2 syncs a batch, and one in 2 s on the others. | All copies at once: 10 syncs a batch at five sites, on disks that serve scans. |
+| What counts as a copy | Only a whole one, with checkpoint and segments. | A chain spread over servers. A new server would count sooner, but any lost disk could break the chain. |
+| The checkpoint's source | etcd's pages and deltas, as for a backup. | The broker's memory, which has uncommitted changes, and would have to be encoded. |
+| A new term | Continues each copy from the last 300 deltas in etcd. | A new checkpoint: up to 60 MB between sites before the first save after each failover. |
+| Finding the copies | Every server is asked. | A recorded membership. Changing it needs two sites, so with two sites the loss of both holders of one would stop the archive for good. |
+| Detecting a loss at a failover | Agents and brokers ask their own site's servers, inside the existing status request. | A survey by the new broker: TLS to every server before its first commit, and agents would still deny the output. |
+| Launches | They do not wait, and a replay fails every unfinished job. | Waiting adds a round trip to each start, and saves only the queued jobs from a `retry`. |
+| Fewer than two sites answer | Jobs and settings are acknowledged with what answers; they had no protection before. Names wait. | Two servers of one site for names, as with labels. A replay could then never go on without a site. |
+| Salvage | Reads the blocks, and saves them again through the client. | Registering the pieces in place, which was the search: it needs their layouts. |
+
+A replay from the archive alone keeps unknown pieces until a background search finds no output among them. The only surviving copy may be an old one, and
+nothing else could tell.
+
+## What failed
+
+- **A drained site did not count.** If all servers of the second site were draining and silent, one site sufficed. The simulation lost acknowledged deltas in 3 of 40
+  seeds, when those servers returned with an old copy. Only the configuration file now says how many sites there are, as it does for the replay.
+- **Deleted pieces refused writes until a restart.** A recovered state may have such a replica again, and its recall then never ended; the upgrade test
+  hung in all three runs. The refusal now lasts 10 s. An audit deletes what a later write leaves.
+- **Only outputs' deletions waited for the archive.** A cached file that was restriped just before the loss was recalled again. Restripes wait too. Evictions do not.
+- **The broker's error named the awaited servers, but `admin status` did not show it,** since it keeps only one broker's error. The cause is now in the peer status.
+- The new timing of restripes made seed 83 of the cluster simulation hang: a buffered recall was never sent to a replica that was already filling. That bug was older.
+
+## Limits
+
+- A large import delays saves until its segments have reached two sites. Sending them when they are staged would avoid that.
+- If both holders of a site fail, and there is no third site, saves wait for a whole copy.
+- A copy's segments are verified only when they are read. Its log is written anew daily.
+- A dead server at each of two sites stops a replay until the operator removes one from the configuration file.
