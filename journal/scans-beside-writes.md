@@ -34,6 +34,13 @@ The real case above fell from 6.7 to 4.2%, in one run each on five cores that we
 | Report the backlog of all announced runs, so that whole-block readers move to parity; the same for vector scans | A: 8.9%; 7.4%, from 8.0%. Within the noise. |
 | Announce a mount's run as due at once, and start only such runs early | 3.9% in A, against 3.2% with true deadlines and no such distinction. |
 
+## Spare buffers hid a scan's cost
+
+A block stays readable until its buffer is reused. Three scans of 14% with repeated passes so read 2.7 disk bytes a byte instead of 7.1, and the broker, which books measured
+disk time, could admit more. In the full run, disks read a quarter to a half less than the spans below 1.7 GB/s, and all of them above 2.3 GB/s: the added jobs take the buffers, and every cost
+rises at once. The cluster simulator has no such cache, and so showed no overbooking. A job is now charged for each block that it finds in a buffer which no other scan holds.
+Readers that pass a file together still share one charge.
+
 ## A disk that is slow from its start
 
 Such a disk was noticed after 0.5 s, because only a measured disk could be overdue. Now a reserved run of five blocks or more is overdue at 3.3 times the reference's time.
