@@ -51,6 +51,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [htcondor](htcondor.md) | A third backend; what a real pool corrected |
 | [interleaved-scans](interleaved-scans.md) | Several scans in one file |
 | [job-environments](job-environments.md) | Job environments |
+| [jobs-without-files](jobs-without-files.md) | `--tasks`, `costage reserve` and Dask workers as jobs |
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
 | [large-inputs](large-inputs.md) | User commands on large inputs |
 | [log-archive](log-archive.md) | Archiving the control log on block servers |

@@ -107,7 +107,9 @@ class ClusterModel:
         """A job with dependencies needs this again once it has its files."""
         spec = (job := self.state.jobs[job_id]).spec
         sizes = self.core.context.namespace.get_columns(job.file_ids).rows["size"].tolist()
-        if count := spec.files_per_task:
+        if spec.task_count:
+            tasks: list[list[int]] = [[] for _ in range(spec.task_count)]
+        elif count := spec.files_per_task:
             tasks = [list(range(len(sizes))[start : start + count]) for start in range(0, len(sizes), count)]
         else:
             tasks = split_shares(sizes, split_workers(job.worker_count, spec.process_count or job.worker_count))

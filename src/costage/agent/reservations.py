@@ -74,7 +74,7 @@ class Reservations:
     def report_unreserved_file(self, identity: Identity, file: FileInfo) -> None:
         """Give a job one notice if it opens archive files that are in none of its datasets."""
         job = self.find_job(identity)
-        if not job or job.spec.kind is not JobKind.COMPUTE or is_output_path(file.path):
+        if not job or job.spec.kind is not JobKind.COMPUTE or job.has_empty_input or is_output_path(file.path):
             return
         codes = (notice.reason_code for notice in self._tracker.list_notices(job.job_id))
         if file.file_id not in self.get_dataset(identity) and _OUTSIDE_DATASET_CODE not in codes:

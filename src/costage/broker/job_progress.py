@@ -33,7 +33,7 @@ def _round_up(value: float) -> float:
 def suggest_options(view: JobView, usages: Sequence[WorkerUsage]) -> dict[str, str]:
     """Return the options that the usage so far supports."""
     options = {}
-    if rate := max((usage.rate for usage in usages), default=0.0):
+    if rate := max((usage.rate for usage in usages), default=0.0) * bool(view.rate):
         options["rate"] = format_rate(_round_up(_RATE_MARGIN * rate))
     duration = max((usage.run_time for usage in usages), default=0.0)
     is_whole_run = view.state is JobState.COMPLETED and not view.attempt

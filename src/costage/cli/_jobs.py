@@ -52,15 +52,22 @@ def format_resources(status: JobView) -> str:
     if status.kind == JobKind.STAGE:
         return ""
     workers = format_count(status.worker_count, "worker")
-    return f"{workers} at {format_rate(status.rate)} each, for up to {format_duration(status.time_limit)}"
+    rate = f" at {format_rate(status.rate)} each" if status.rate else ""
+    return f"{workers}{rate}, for up to {format_duration(status.time_limit)}"
 
 
 def format_dataset_size(status: JobView) -> str:
+    if not status.rate:
+        return format_count(status.task_count, "task")
     if not status.file_count:
         return f"files unknown until after job {', '.join(map(str, status.after))}"
     counts = {"secondary": status.secondary_file_count, "excluded": status.excluded_file_count}
     details = "".join(f", {count} {name}" for name, count in counts.items() if count)
     return f"{format_count(status.file_count, 'file')}{details}, {format_size(status.total_size)}"
+
+
+def format_dataset(status: JobView) -> str:
+    return f"{status.dataset} ({format_dataset_size(status)})" if status.rate else "none"
 
 
 def format_estimated_start(status: JobView) -> str:
@@ -79,7 +86,7 @@ def format_sources(status: JobView) -> str:
 def print_plan(status: JobView) -> None:
     print_fields(
         {
-            "dataset": f"{status.dataset} ({format_dataset_size(status)})",
+            "dataset": format_dataset(status),
             "site": status.site,
             "resources": format_resources(status),
             "recall from tape": format_size(status.recall_size),

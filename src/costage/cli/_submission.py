@@ -48,7 +48,7 @@ add_stage_parameters = _combine_decorators(
     allow_incomplete_option,
     click.option("--dry-run", is_flag=True, help="Print the plan and the estimated start, and submit nothing."),
 )
-add_job_parameters = _combine_decorators(
+add_reserve_parameters = _combine_decorators(
     add_stage_parameters,
     click.option(
         "--secondary",
@@ -58,17 +58,26 @@ add_job_parameters = _combine_decorators(
         help="Stage and reserve these files too, such as calibrations. They do not enter {files}.",
     ),
     click.option("--workers", type=int, metavar="N", help="The number of workers."),
+    click.option("--rate", metavar="RATE", help="The read rate of each worker, such as 50MB/s."),
+    click.option(
+        "--read-fraction", type=float, metavar="FRACTION", help="The part of each file that a scan reads, such as 0.2."
+    ),
+    click.option("--time", metavar="DURATION", help="The time limit, such as 30m or 1h30m."),
+    click.option(
+        "--on-revoke",
+        type=click.Choice([policy.value for policy in RevokePolicy]),
+        help="What follows a revocation notice. Default: stop.",
+    ),
+)
+add_job_parameters = _combine_decorators(
+    add_reserve_parameters,
     click.option(
         "--files-per-task",
         type=int,
         metavar="N",
         help="Run the command once for each N files, as soon as they are ready. --workers is then the most at once.",
     ),
-    click.option("--rate", metavar="RATE", help="The read rate of each worker, such as 50MB/s."),
-    click.option(
-        "--read-fraction", type=float, metavar="FRACTION", help="The part of each file that a scan reads, such as 0.2."
-    ),
-    click.option("--time", metavar="DURATION", help="The time limit, such as 30m or 1h30m."),
+    click.option("--tasks", type=int, metavar="N", help="Run the command N times, without a dataset."),
     click.option(
         "--output",
         metavar="GLOB",
@@ -86,11 +95,6 @@ add_job_parameters = _combine_decorators(
     click.option("--processes", type=int, metavar="N", help="Start N processes that run the workers as threads."),
     click.option("--cpus", type=int, metavar="N", help="The CPUs of each worker."),
     click.option("--memory", metavar="SIZE", help="The memory of each worker, such as 2GB."),
-    click.option(
-        "--on-revoke",
-        type=click.Choice([policy.value for policy in RevokePolicy]),
-        help="What follows a revocation notice. Default: stop.",
-    ),
 )
 
 
@@ -116,7 +120,8 @@ def collect_dataset(dataset: Sequence[str], files_from: str | None) -> list[str]
 def submit_job(dataset: Sequence[str], files_from: str | None, worker_command: list[str], **options: Any) -> Job:
     if not worker_command:
         raise click.UsageError("missing COMMAND: put it after '--', as in /data/run1 -- ./analysis {files}")
-    job = Client().submit(collect_dataset(dataset, files_from), worker_command, **options)
+    has_dataset = options["tasks"] is None or dataset or files_from is not None
+    job = Client().submit(collect_dataset(dataset, files_from) if has_dataset else None, worker_command, **options)
     if not options["dry_run"]:
         report_submission(job.last_status, options)
     return job
@@ -126,9 +131,9 @@ def report_submission(status: JobView, options: dict[str, Any]) -> None:
     if status.repetition_note:
         return  # The client has logged the note.
     values = {"site": status.site}
-    if status.kind == JobKind.COMPUTE and status.file_count:
+    if status.kind != JobKind.STAGE and (status.file_count or not (status.dataset or status.after)):
         values["workers"] = str(status.worker_count)
-        values["rate"] = format_rate(status.rate)
+        values |= {"rate": format_rate(status.rate)} if status.dataset else {}
         values["time"] = format_duration(status.time_limit)
     defaults = " ".join(f"--{name} {value.replace(' ', '')}" for name, value in values.items() if options[name] is None)
     suffix = f"; defaults: {defaults}" if defaults else ""

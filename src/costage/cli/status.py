@@ -4,7 +4,7 @@ import shlex
 
 import click
 
-from costage.cli._jobs import format_dataset_size, format_estimated_start, format_resources, format_sources
+from costage.cli._jobs import format_dataset, format_estimated_start, format_resources, format_sources
 from costage.cli._output import format_time, json_option, print_fields, print_json, print_table
 from costage.client.client import Client
 from costage.model.jobs import JobState, WorkerUsage
@@ -34,7 +34,7 @@ def command(job: str, as_json: bool) -> None:
             "user": status.user,
             "state": status.state,
             "reason": status.reason,
-            "dataset": f"{status.dataset} ({format_dataset_size(status)})",
+            "dataset": format_dataset(status),
             "staged": None if status.state.is_final else format_size(status.staged_size),
             "command": shlex.join(status.command),
             "site": status.site,

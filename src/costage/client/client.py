@@ -208,28 +208,25 @@ class Client:
 
     def submit(
         self,
-        dataset: DatasetArgument,
+        dataset: DatasetArgument | None,
         command: Sequence[PathArgument],
         *,
         dry_run: bool = False,
         **options: Unpack[JobOptions],
     ) -> Job:
         """Submit a job. The options are those of `costage submit`; after `dry_run`, `last_status` holds the plan."""
-        return Job(
-            self.session, self._submit_spec(build_job_spec(JobKind.COMPUTE, dataset, command, **options), dry_run)
-        )
+        return self.submit_spec(build_job_spec(JobKind.COMPUTE, dataset, command, **options), dry_run)
 
     def stage(self, dataset: DatasetArgument, *, dry_run: bool = False, **options: Unpack[StageOptions]) -> Job:
         """Submit a job that completes when the dataset is in a site's cache."""
-        return Job(self.session, self._submit_spec(build_job_spec(JobKind.STAGE, dataset, **options), dry_run))
+        return self.submit_spec(build_job_spec(JobKind.STAGE, dataset, **options), dry_run)
 
     def reserve(
         self, dataset: DatasetArgument, *, timeout: float | None = None, **options: Unpack[ReserveOptions]
     ) -> Reservation:
         """Reserve cache and bandwidth for workers that already run. Waits up to `timeout` seconds for staging."""
-        return Reservation(
-            self.session, self._submit_spec(build_job_spec(JobKind.RESERVE, dataset, **options)), timeout
-        )
+        job = self.submit_spec(build_job_spec(JobKind.RESERVE, dataset, **options))
+        return Reservation(self.session, job.last_status, timeout)
 
     def get_job(self, job: int | str) -> Job:
         """Return the job with an id, or the caller's job with a name."""
@@ -253,7 +250,7 @@ class Client:
             state for batch in split_batches(list(job_ids)) for state in self.session.call(job_api.CancelJobs(batch))
         ]
 
-    def _submit_spec(self, spec: JobSpec, dry_run: bool = False) -> job_api.JobView:
+    def submit_spec(self, spec: JobSpec, dry_run: bool = False) -> Job:
         if spec.site is not None and spec.site != ANY_SITE:
             self.session.config.get_site(spec.site)
         if spec.all_output_globs:
@@ -261,7 +258,7 @@ class Client:
         status = self.session.call(job_api.SubmitJob(spec, self.session.site, dry_run))
         if note := status.repetition_note or status.warning:
             logging.getLogger(__name__).warning("costage: %s", note)
-        return status
+        return Job(self.session, status)
 
 
 def open(path: PathArgument, mode: str = "rb", *, timeout: float | None = None, **storage_options: Any) -> Any:

@@ -65,6 +65,7 @@ class JobOptions(ReserveOptions, total=False):
     resumable: bool
     processes: int | None
     files_per_task: int | None
+    tasks: int | None
     cpus: int | None
     memory: str | None
     directory: PathArgument | None
@@ -100,15 +101,18 @@ def normalize_dataset(dataset: DatasetArgument) -> tuple[str, ...]:
 
 
 def build_job_spec(
-    kind: JobKind, dataset: DatasetArgument, command: Sequence[PathArgument] = (), **options: Unpack[JobOptions]
+    kind: JobKind, dataset: DatasetArgument | None, command: Sequence[PathArgument] = (), **options: Unpack[JobOptions]
 ) -> JobSpec:
     _check_option_names(options, _OPTION_TYPES[kind])
     policy = options.get("on_revoke") or RevokePolicy.STOP
     if policy not in list(RevokePolicy):
         raise UsageError(f"invalid on_revoke {policy!r}: expected one of {', '.join(RevokePolicy)}")
     resources = msgspec.structs.asdict(_parse_resources(options))
+    if (task_count := _check_count("tasks", options.get("tasks"))) and options.get("files_per_task"):
+        raise UsageError("--tasks cannot be combined with --files-per-task, which needs a dataset")
     spec = JobSpec(
-        dataset=normalize_dataset(dataset),
+        dataset=() if task_count and not dataset else normalize_dataset(() if dataset is None else dataset),
+        task_count=task_count,
         secondary=normalize_dataset(secondary) if (secondary := options.get("secondary")) else (),
         after=_list_job_references(options.get("after")),
         kind=kind,

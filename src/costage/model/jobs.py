@@ -95,6 +95,12 @@ class JobSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     """A task may run again although that repeats its side effects. A retry can set it."""
     script_digests: dict[str, str] = msgspec.field(default_factory=dict)
     """For a job with a name: by path, the digest of each script that the command names."""
+    task_count: int | None = None
+    """Set for a job without a dataset. Its tasks are scheduled like those of `files_per_task`, which it implies."""
+
+    def __post_init__(self) -> None:
+        if self.task_count:
+            msgspec.structs.force_setattr(self, "files_per_task", 1)
 
     @property
     def all_output_globs(self) -> tuple[str, ...]:
@@ -150,9 +156,16 @@ class Job(Record, frozen=True):
     """The original values of the fields of `spec` that a retry has changed."""
     reduced_tasks: dict[int, bytes] = msgspec.field(default_factory=dict)
     """By attempt, the tasks that lost files to an exclusion after it. Their runs up to it may have read those."""
+    has_empty_input: bool = False
+    """The job has no dataset, and waits for no other job any more."""
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "file_ids", intern_file_ids(self.file_ids))
+
+    @property
+    def is_resolved(self) -> bool:
+        """False while the job waits for other jobs."""
+        return bool(self.file_ids) or self.has_empty_input
 
     @property
     def primary_count(self) -> int:

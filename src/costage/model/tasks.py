@@ -12,7 +12,7 @@ def count_tasks(job: Job) -> int:
     if job.spec.kind is not JobKind.COMPUTE:
         return 0
     if job.spec.files_per_task:
-        return -(-_count_original_files(job) // job.spec.files_per_task)
+        return job.spec.task_count or -(-_count_original_files(job) // job.spec.files_per_task)
     return min(job.spec.process_count or job.worker_count, job.worker_count)
 
 
@@ -29,6 +29,8 @@ def list_original_indexes(job: Job) -> list[int]:
 def _split_original_files(job: Job, sizes: Sequence[int]) -> Iterable[Sequence[int]]:
     """Return each task's indexes into the dataset before any exclusion."""
     originals = range(_count_original_files(job))
+    if job.spec.task_count:
+        return [()] * job.spec.task_count
     if step := job.spec.files_per_task:
         return (originals[start : start + step] for start in originals[::step])
     size_table = {file.index: file.size for file in job.excluded_files}

@@ -139,7 +139,7 @@ class JobOutputs:
         patterns = (each for name in names for each in (datasets[name].paths if name in datasets else [name]))
         prefixes = {"/".join(each.split("/", 4)[:4]) for each in patterns if each.startswith(OUTPUT_ROOT)}
         is_merge = any(may_select_path(prefix, path) for prefix in prefixes)
-        return not is_merge and bool(job.file_ids or not job.after_ids or status.state.is_final)
+        return not is_merge and (job.is_resolved or not job.after_ids or status.state.is_final)
 
     def find_output_partial_result(self, output: Output) -> PartialResult | None:
         if not ((result := self.find_partial_result(output.path)) and result.job_id):

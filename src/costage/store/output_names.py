@@ -34,7 +34,7 @@ def select_rerun_outputs(job: Job, status: JobStatus, outputs: Iterable[Output])
         if tasks == b"" or (job.spec.is_resumable and count_task_set(tasks or b"") > 1):
             continue
         # A restored job that waits for others has no tasks yet.
-        if not (job.file_ids and subtract_task_set(tasks or all_tasks, rerun_tasks)):
+        if not (job.is_resolved and subtract_task_set(tasks or all_tasks, rerun_tasks)):
             selected_outputs.append(output)
     return selected_outputs
 

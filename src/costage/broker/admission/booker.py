@@ -207,5 +207,6 @@ class Booker:
     def grant_tasks(self, booking: Booking, window: Staging, width: int) -> None:
         table, proposal, job_input = self.lifecycle.table, window.proposal, window.proposal.job_input
         is_ready = job_input.find_covered_tasks(~proposal.find_missing_files(self.index) & (proposal.sources > 0))
+        is_ready = table.find_remaining_tasks(booking.job) if booking.job.has_empty_input else is_ready
         table.grant_tasks(booking, width, is_ready)
         self.update_booking(booking, window, math.ceil(is_ready.sum() / width) if width else 1)

@@ -315,11 +315,13 @@ class Decider:
                 return self.timeline.get_free_amount(job.job_id, resource)
         return self.timeline.capacities[resource]
 
+    def _count_ready_tasks(self, ready: Proposal) -> int:
+        if ready.job.has_empty_input:
+            return int(self.table.find_remaining_tasks(ready.job).sum())
+        return ready.job_input.count_readers(ready.sources > 0)
+
     def _get_max_width(self, ready: Proposal) -> int:
-        booking, ready_count = (
-            self.table.bookings.get(ready.job.job_id),
-            ready.job_input.count_readers(ready.sources > 0),
-        )
+        booking, ready_count = self.table.bookings.get(ready.job.job_id), self._count_ready_tasks(ready)
         return min(booking.get_max_width(self.timeline.now) if booking else ready.job.worker_count, ready_count)
 
     def _spread_tasks(self, ready: Proposal, width: int) -> Proposal:
@@ -352,8 +354,20 @@ class Decider:
         width = bisect.bisect_left(range(1, max_width), True, key=lambda width: bool(find_obstacle(width)))
         return width, find_obstacle(width + 1)
 
+    def _decide_tasks_without_files(self, window: Proposal) -> Decision:
+        job, now, staging = window.job, self.timeline.now, Staging(window)
+        width, reason = self._find_width(window)
+        if not width:
+            return self._build_wait(window, reason)._replace(
+                window=staging if job.job_id in self.table.bookings else None
+            )
+        demand = self.costs.compute_demand(window, width)
+        return Decision(Action.START, staging, reason, demand, now, now, width=width, window=staging)
+
     def decide_tasks(self, window: Proposal, urgency: int, promised_size: int) -> Decision:
         """Move the window of a task job on, in any of its states, and choose its width."""
+        if window.job.has_empty_input:
+            return self._decide_tasks_without_files(window)
         job_input, job, now, index = window.job_input, window.job, self.timeline.now, self.index
         is_needed = self.table.find_needed_files(job_input)
         is_cold = is_needed & index.find_cold_files(job_input.file_ids)

@@ -103,7 +103,8 @@ class FeasibilityCheck:
         return min(network_rate, self._forecast.get_streaming_ceiling(source, dataset_size, read_fraction))
 
     def _place_in_empty_cache(self, job_input: JobInput, site: str) -> Proposal | None:
-        job = job_input.job
+        if (job := job_input.job).has_empty_input:
+            return Proposal(job_input, site, np.zeros(0, self._index.mask_type), {})
 
         def get_reader_limit(source: str) -> float:
             return self._get_source_ceiling(source, site, job.total_size, job.spec.read_fraction) / job.rate

@@ -13,7 +13,7 @@ from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMas
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.inputs import JobInput, JobInputs
 from costage.broker.storage.space import Integers
-from costage.model.jobs import Job, JobPlan, TaskGrant, find_stop_notice
+from costage.model.jobs import Job, JobPlan, JobState, JobStatus, TaskGrant, find_stop_notice
 from costage.model.tasks import count_tasks, encode_task_set, get_unfinished_tasks, subtract_task_set, unite_task_sets
 from costage.protocol.service_api import JobReport
 
@@ -129,9 +129,13 @@ class Booking:
         return max(self.widths.values(), default=self.proposal.job_input.worker_count)
 
 
+def _unpack_tasks(job: Job, tasks: bytes) -> Booleans:
+    bitmap = np.frombuffer(tasks.ljust(count_tasks(job) // 8 + 1, b"\0"), np.uint8)
+    return np.unpackbits(bitmap, bitorder="little").view(np.bool_)
+
+
 def _select_task_files(job_input: JobInput, tasks: bytes) -> Booleans:
-    bitmap = np.frombuffer(tasks.ljust(count_tasks(job_input.job) // 8 + 1, b"\0"), np.uint8)
-    return job_input.expand_tasks(np.unpackbits(bitmap, bitorder="little").view(np.bool_))
+    return job_input.expand_tasks(_unpack_tasks(job_input.job, tasks))
 
 
 class BookingTable:
@@ -194,8 +198,13 @@ class BookingTable:
         job, status = job_input.job, self._context.state.job_statuses.get(job_input.job.job_id)
         if not (job.spec.files_per_task and status):
             return np.ones(len(job_input.file_ids), np.bool_)
+        return job_input.expand_tasks(self.find_remaining_tasks(job))
+
+    def find_remaining_tasks(self, job: Job) -> Booleans:
+        """Return which tasks have neither finished nor exited in this attempt. The array may be longer."""
+        status = self._context.state.job_statuses.get(job.job_id) or JobStatus(job.job_id, JobState.QUEUED)
         exited_tasks = self.bookings[job.job_id].exited_tasks if job.job_id in self.bookings else None
-        return _select_task_files(job_input, subtract_task_set(get_unfinished_tasks(job, status), exited_tasks or b""))
+        return _unpack_tasks(job, subtract_task_set(get_unfinished_tasks(job, status), exited_tasks or b""))
 
     def take_order(self) -> int:
         """Servers that are short of time serve jobs in this order, so a job takes it anew when it starts."""

@@ -33,6 +33,8 @@ class JobFiles(NamedTuple):
 
 def resolve_files(namespace: Namespace, identity: Identity, spec: JobSpec) -> JobFiles:
     """A file that both select is secondary, unless that would leave the tasks without any file."""
+    if spec.task_count:
+        return JobFiles(namespace.get_columns(()))
     columns = namespace.resolve_columns(spec.dataset, identity, allow_incomplete=spec.allow_incomplete)
     if not spec.secondary:
         return JobFiles(columns)

@@ -63,7 +63,7 @@ class JobDependencies:
                 return
 
     def _examine_job(self, now: float, job: Job) -> None:
-        if job.file_ids:
+        if job.is_resolved:
             # A retry has excluded all remaining files, and the earlier attempt's outputs are now moved aside.
             return self._lifecycle.end_job(now, job.job_id, JobState.COMPLETED)
         states = self._get_incomplete_states(job)

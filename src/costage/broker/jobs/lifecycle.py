@@ -81,7 +81,7 @@ class JobLifecycle:
             self.blocked_ids.discard(new.job_id)
             if new.state is JobState.QUEUED:
                 job = self._context.state.jobs[new.job_id]
-                is_blocked = not job.file_ids or (job.excluded_tasks and not list_unfinished_tasks(job, new))
+                is_blocked = not job.is_resolved or (job.excluded_tasks and not list_unfinished_tasks(job, new))
                 (self.blocked_ids if is_blocked else self.queued_ids).add(new.job_id)
             self.assessments.pop(new.job_id, None)
 

@@ -321,10 +321,10 @@ class JobRequests:
         require_unread_outputs(self._context, job, status)
         check_access(self._context.namespace, self._index, identity, job)
         check_output_size(self._context, job)
-        if job.file_ids and request.resources != ResourceChanges():
+        if job.is_resolved and request.resources != ResourceChanges():
             indexes = None if job.spec.files_per_task else list_unfinished_tasks(job, status) or None
             job_input = JobInput(job, self._context.namespace.get_columns(job.file_ids), indexes)
-            if (
+            if job.has_empty_input or (
                 len(job_input.file_ids) == len(job.file_ids)
                 and self._lifecycle.table.find_unread_files(job_input).any()
             ):
@@ -380,11 +380,12 @@ class JobRequests:
             state=status.state,
             reason_code=str(code),
             reason=text,
-            dataset=job.spec.dataset[0] + (f" and {len(job.spec.dataset) - 1} more" * (len(job.spec.dataset) > 1)),
+            dataset="".join(job.spec.dataset[:1])
+            + (f" and {len(job.spec.dataset) - 1} more" * (len(job.spec.dataset) > 1)),
             command=job.spec.command,
             site=status.site or (job.site if job.job_id else assessment.site) or job.site,
             worker_count=job.worker_count,
-            rate=job.rate,
+            rate=0.0 if job.spec.task_count else job.rate,
             time_limit=job.time_limit,
             file_count=job.primary_count,
             secondary_file_count=job.secondary_count,

@@ -68,7 +68,7 @@ def change_resources(context: BrokerContext, job: Job, resources: ResourceChange
         return job
     validate_spec(spec := replace(job.spec, **changes))
     worker_count, site = resources.worker_count or job.worker_count, resources.site or job.site
-    if job.file_ids and spec.files_per_task:
+    if job.is_resolved and spec.files_per_task:
         worker_count = min(worker_count, count_tasks(job))
     elif job.file_ids and spec.kind is JobKind.COMPUTE and worker_count != job.worker_count:
         raise UsageError(

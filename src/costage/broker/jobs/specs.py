@@ -21,6 +21,9 @@ DEFAULT_WORKER_COUNT = 20
 DEFAULT_RATE = 50e6
 MIN_DEFAULT_TIME_LIMIT = 3600.0
 MAX_WORKER_COUNT = 100_000
+MAX_TASK_COUNT = 100_000
+_UNRESERVED_RATE = 1.0
+"""That of a job without a dataset. It books no bandwidth, but a rate of 0 would mean a revocation."""
 MAX_TIME_LIMIT = 365 * 86400.0
 MAX_NAME_LENGTH = 256
 MAX_DEPENDENCY_COUNT = 1000
@@ -33,6 +36,7 @@ def validate_spec(spec: JobSpec) -> None:
         ("worker count", spec.worker_count, MAX_WORKER_COUNT),
         ("process count", spec.process_count, spec.worker_count or MAX_WORKER_COUNT),
         ("number of files per task", spec.files_per_task, 2**31),
+        ("task count", spec.task_count, MAX_TASK_COUNT),
         ("rate in bytes per second", spec.rate, 1e15),
         ("time limit in seconds", spec.time_limit, MAX_TIME_LIMIT),
         ("CPU count", spec.cpu_count, 2**16),
@@ -44,7 +48,16 @@ def validate_spec(spec: JobSpec) -> None:
     if spec.read_fraction is not None and not 1e-3 <= spec.read_fraction <= 1:
         raise UsageError(f"invalid read fraction {spec.read_fraction:g}: expected a number from 0.001 to 1")
     if spec.files_per_task and (spec.process_count or spec.kind is not JobKind.COMPUTE):
-        raise UsageError("--files-per-task needs a command, and one process a worker: omit --processes")
+        option = "--tasks" if spec.task_count else "--files-per-task"
+        raise UsageError(f"{option} needs a command, and one process a worker: omit --processes")
+    if spec.task_count and (spec.dataset or spec.secondary or spec.rate or spec.read_fraction):
+        raise UsageError(
+            "a job with --tasks reserves no files: omit the dataset, --secondary, --rate and --read-fraction"
+        )
+    if spec.task_count and set(list_placeholders(spec.command)) - {"index"}:
+        raise UsageError("a job with --tasks has no files: its only placeholder is {index}")
+    if not (spec.task_count or spec.dataset):
+        raise UsageError("the job has neither a dataset nor --tasks")
     for name, text in (("name", spec.name), ("label", spec.label)):
         if text is not None and not (0 < len(text) <= MAX_NAME_LENGTH and text.isprintable()):
             raise UsageError(f"invalid job {name} {text[:40]!r}: expected 1 to {MAX_NAME_LENGTH} printable characters")
@@ -115,9 +128,12 @@ def assign_files(
     largest_site = max(
         (item for item in config.sites if job.site in (item.name, ANY_SITE)), key=lambda item: item.slots
     )
+    slot_count = largest_site.slots // job.slots_per_worker if spec.kind is JobKind.COMPUTE else math.inf
+    if spec.task_count:
+        worker_count = min(spec.worker_count or max(int(min(DEFAULT_WORKER_COUNT, slot_count)), 1), spec.task_count)
+        return msgspec.structs.replace(job, worker_count=worker_count, rate=_UNRESERVED_RATE, has_empty_input=True)
     file_count, total_size = len(rows) - files.secondary_count, sum(rows["size"].tolist())
     total_rate = get_total_rate(largest_site.name, total_size, spec.read_fraction)
-    slot_count = largest_site.slots // job.slots_per_worker if spec.kind is JobKind.COMPUTE else math.inf
     default_count = int(min(DEFAULT_WORKER_COUNT, file_count, slot_count, total_rate / (spec.rate or DEFAULT_RATE)))
     worker_count = spec.worker_count or max(default_count, spec.process_count or 1)
     # Such a command does not run for an empty share, and `COSTAGE_WORKER_COUNT` must count the processes that do.

@@ -201,7 +201,7 @@ class OutputNames:
         results = [(parse_job_output_path(each.path)[0] or each.job_id, each.path) for each in outputs]
         results = [(job_id, path) for job_id, path in results if job_id and job_id != identity.job_id]
         for job in state.jobs.values() if results else ():
-            if job.file_ids or state.job_statuses[job.job_id].state.is_final:
+            if job.is_resolved or state.job_statuses[job.job_id].state.is_final:
                 continue
             names = (*job.spec.dataset, *job.spec.secondary)
             patterns = [
