@@ -16,6 +16,7 @@ import msgspec
 import psutil
 import pytest
 
+from benchmarks.pilots.slurm_cluster import NODE_CPU_COUNT, NODES, SlurmCluster
 from costage.model.identity import Identity
 from costage.protocol.pilot_api import HELLO_HEADER, PILOT_PATH, PILOT_VERSION, TICKET_VARIABLE, Hello, Ticket
 from costage.protocol.tls import create_client_context
@@ -23,7 +24,6 @@ from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Top
 from costage.testbed.tape_content import generate_content
 from tests.cluster.conftest import run_testbed
 from tests.programs import require_programs
-from tests.slurm_cluster import NODE_CPU_COUNT, NODES, SlurmCluster
 
 needs_accounts = pytest.mark.skipif(
     os.geteuid() != 0 and not os.environ.get("CI"), reason="creating accounts needs root"

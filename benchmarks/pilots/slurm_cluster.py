@@ -31,7 +31,7 @@ MessageTimeout=5
 KillOnBadExit=1
 PreemptType=preempt/partition_prio
 PreemptMode=CANCEL
-NodeName=node[1-2] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[26818-26819] CPUs={cpu_count} RealMemory=4000
+NodeName=node[1-2] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[26818-26819] CPUs={cpu_count} RealMemory={memory}
 PartitionName=other Nodes=ALL Default=YES
 PartitionName=costage Nodes=ALL DefaultTime=1 MaxTime=120 GraceTime=60
 PartitionName=urgent Nodes=ALL PriorityTier=10
@@ -39,7 +39,8 @@ PartitionName=urgent Nodes=ALL PriorityTier=10
 
 
 class SlurmCluster:
-    def __init__(self, testbed, site, directory):
+    def __init__(self, testbed, site, directory, node_cpu_count=NODE_CPU_COUNT):
+        self._node_cpu_count = node_cpu_count
         self._testbed, self._site, self._directory = testbed, site, directory
         self._environment = {"SLURM_CONF": str(directory / "slurm.conf")}
         self._daemons = {}
@@ -47,7 +48,9 @@ class SlurmCluster:
     def start_daemons(self):
         directory = self._directory
         directory.mkdir(mode=0o755)
-        text = _CONFIGURATION.format(directory=directory, cpu_count=NODE_CPU_COUNT)
+        text = _CONFIGURATION.format(
+            directory=directory, cpu_count=self._node_cpu_count, memory=1000 * self._node_cpu_count
+        )
         (directory / "slurm.conf").write_text(text)
         (directory / "munge.key-file").write_bytes(os.urandom(128))
         (directory / "munge.key-file").chmod(0o600)
