@@ -2,11 +2,11 @@
 
 import contextlib
 import gc
+import mmap
 import os
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
-
-import psutil
 
 from costage.blockserver.disk.driver import MAX_RUN_MEMORY
 from costage.blockserver.disk.meter import RUN_BLOCK_COUNT
@@ -26,16 +26,20 @@ class HeapTrimmer:
     """The collector counts objects, not their bytes, and malloc keeps freed blocks. Both can exceed a memory limit."""
 
     def __init__(self) -> None:
-        self._process = psutil.Process()
-        self._trimmed_size = self._process.memory_info().rss
+        self._descriptor = os.open("/proc/self/statm", os.O_RDONLY)
+        weakref.finalize(self, os.close, self._descriptor)
+        self._trimmed_size = self._measure_resident_size()
+
+    def _measure_resident_size(self) -> int:
+        return int(os.pread(self._descriptor, 256, 0).split()[1]) * mmap.PAGESIZE
 
     def trim_heap(self) -> None:
         """Release unused memory if the process has grown by `_MAX_GROWTH` since the last release."""
-        if self._process.memory_info().rss > self._trimmed_size + _MAX_GROWTH:
+        if self._measure_resident_size() > self._trimmed_size + _MAX_GROWTH:
             gc.collect()
             with contextlib.suppress(AttributeError):  # Only glibc has it.
                 call_libc("malloc_trim", 0)
-            self._trimmed_size = self._process.memory_info().rss
+            self._trimmed_size = self._measure_resident_size()
 
 
 def compute_default_run_memory(server_memory_size: float) -> int:

@@ -162,9 +162,8 @@ class PieceFile:
         self.end_offset = offset + len(block.data)
 
     def append_slot(self, block: TaggedBlock, slot: memoryview) -> int:
-        """Append a full block after a full one, without I/O. Return the offset at which `slot` must be written."""
+        """Append a full block after a full one, without I/O or a copy of its data. Return the offset for `slot`."""
         slot[PAGE_SIZE - _BLOCK_PREFIX_SIZE : PAGE_SIZE] = _encode_prefix(block)
-        slot[PAGE_SIZE:] = block.data
         self.blocks[block.number] = self.end_offset + PAGE_SIZE, BLOCK_SIZE
         self.end_offset += SLOT_SIZE
         return self.end_offset - SLOT_SIZE

@@ -21,10 +21,21 @@ from costage.blockserver.disk.piece import SLOT_SIZE
 from costage.blockserver.disk.runs import RunTable
 from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.linux import allocate_range, write_back_range
+from costage.model.striping.geometry import PAGE_SIZE
 from costage.model.striping.tags import TaggedBlock
 
 _MAX_SLOT_COUNT = 4 * RUN_BLOCK_COUNT
 _MAX_FSYNC_SIZE = SEEK_TIME * TRANSFER_RATE
+
+
+@dataclass(slots=True)
+class WriteBuffer:
+    """Receives a block. `Writeback` exchanges its memory for a slot's instead of copying it."""
+
+    slot: memoryview
+
+    def get_data(self, length: int) -> memoryview:
+        return self.slot[PAGE_SIZE : PAGE_SIZE + length]
 
 
 @dataclass(slots=True)
@@ -64,19 +75,26 @@ class Writeback:
         self._unsubmitted_size = self._submitted_size = 0
         self._has_progressed = asyncio.Event()
 
-    def defer_block(self, write: PendingWrite, block: TaggedBlock) -> bool:
-        """Copy `block` into a slot, or return False if it needs `PieceStore.write_block`. `record_block` follows."""
+    def defer_block(self, write: PendingWrite, block: TaggedBlock, buffer: WriteBuffer | None = None) -> bool:
+        """Put `block` in a slot, or return False if it needs `PieceStore.write_block`. `record_block` follows.
+
+        `buffer` is the one that holds the block's data, if any.
+        """
         progress = self._writes.get(write)
         if not (progress and progress.received_offset > _MAX_FSYNC_SIZE and self._slot_allowance):
             return False
         if (index := self._runs.lend_slot()) is None:
             return False
         self._slot_allowance -= 1
-        if (offset := self._store.defer_block(write, block, self._slots[index])) is None:
+        if (offset := self._store.defer_block(write, block, buffer.slot if buffer else self._slots[index])) is None:
             self._return_slots([index])
+            return False
+        if buffer:
+            self._slots[index], buffer.slot = buffer.slot, self._slots[index]
         else:
-            progress.slots[offset] = index
-        return offset is not None
+            self._slots[index][PAGE_SIZE:] = block.data
+        progress.slots[offset] = index
+        return True
 
     async def record_block(self, write: PendingWrite, account: DiskAccount) -> None:
         """Return when the disk has caught up enough for the next block of `write`."""

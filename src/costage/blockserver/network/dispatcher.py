@@ -45,11 +45,11 @@ class Dispatcher:
         self.queued_extent_count = 0
         self.received_bytes: Counter[str] = Counter()
         """The bodies of requests other than reads, by the client's site."""
-        self._configured_rate = self._measured_rate = rate
+        self._configured_rate = self._measured_rate = self._service_rate = rate
         self._slow_rate = SLOW_RATE_FRACTION * rate
         self._loop = asyncio.get_running_loop()
         self._disk = disk
-        self._is_scheduled = self._was_slow = False
+        self._is_scheduled = self.is_slow = False
         self._timer: asyncio.TimerHandle | None = None
         # An upper bound: the last measurement plus all later sends.
         self._backlog = self._kernel_size = 0
@@ -88,13 +88,11 @@ class Dispatcher:
         """Return the configured rate, reduced as far as the interface or the disk is slow."""
         return min(self._get_interface_rate(), self._disk.get_service_rate(self._configured_rate))
 
-    def is_slow(self) -> bool:
-        return self.get_service_rate() < self._slow_rate
-
-    def announce_slowdown(self) -> None:
-        """Call `slowdown_callbacks` if the server has become slow since the previous call."""
-        was_slow, self._was_slow = self._was_slow, self.is_slow()
-        if self._was_slow and not was_slow:
+    def update_service_rate(self) -> None:
+        """Set the rate that replies report, and call `slowdown_callbacks` if the server has become slow."""
+        self._service_rate = self.get_service_rate()
+        was_slow, self.is_slow = self.is_slow, self._service_rate < self._slow_rate
+        if self.is_slow and not was_slow:
             for callback in self.slowdown_callbacks:
                 self._loop.call_soon(callback)
 
@@ -102,7 +100,7 @@ class Dispatcher:
         """Return the queue delay of a new request, and the service rate."""
         byte_count = sum(self.queued_bytes[: request_class + 1]) - excluded_bytes + self._backlog * self._is_saturated
         delay = byte_count / self._get_interface_rate() + self._disk.estimate_backlog(request_class)
-        return delay, self.get_service_rate()
+        return delay, self._service_rate
 
     def _get_interface_rate(self) -> float:
         is_current = self._loop.time() - self._rate_time < _RATE_LIFETIME
@@ -186,5 +184,5 @@ class Dispatcher:
             # A sample is too low if the interface was idle between two measurements, so the highest one counts.
             self._rate_samples.append(self._sample_bytes / self._sample_time)
             self._measured_rate, self._rate_time = max(self._rate_samples), now
-            self.announce_slowdown()
+            self.update_service_rate()
             self._sample_bytes, self._sample_time = 0, 0.0

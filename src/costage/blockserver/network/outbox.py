@@ -79,7 +79,7 @@ class Outbox:
         self._account_read(reply, 1)
         reply.deadline = deadline
         self._enqueue_reply(reply)
-        if self._dispatcher.is_slow():
+        if self._dispatcher.is_slow:
             self.send_message(CONNECTION_REQUEST_ID)
         elif self._queue[0] is reply:
             is_alone = is_last and len(self._queue) == 1 and not (self._is_blocked or self._is_loading)

@@ -204,7 +204,7 @@ class ConnectionHandler:
         self._outbox.loader.add_load(
             request.request_id, request.key, numbers, time.monotonic() + request.slack, duration
         )
-        if self._server.dispatcher.is_slow():
+        if self._server.dispatcher.is_slow:
             self._outbox.announce_load()
 
     async def _receive_request(self, request: RequestHeader) -> None:
@@ -272,7 +272,7 @@ class ConnectionHandler:
         with contextlib.ExitStack() as stack:
             buffer = await self._disk.acquire_buffer()
             stack.callback(self._disk.release_buffer, buffer)
-            data = buffer[: request.body_length - len(prefix)]
+            data = buffer.get_data(request.body_length - len(prefix))
             self._block_progress = -1, 0
             await self._channel.receive_into(data)
             self._block_progress = None
@@ -280,7 +280,7 @@ class ConnectionHandler:
                 write = self._get_write(request, write_id := WRITE_PREFIX.unpack_from(prefix)[0])
                 block = TaggedBlock(request.block_number, data, prefix[WRITE_PREFIX.size :])
                 if request.operation == Operation.WRITE_BLOCK:
-                    if not self._disk.writeback.defer_block(write, block):
+                    if not self._disk.writeback.defer_block(write, block, buffer):
                         await self._disk.run(self._disk.store.write_block, write, block)
                     stack.close()
                     await self._disk.writeback.record_block(write, self._outbox.loader.account)
