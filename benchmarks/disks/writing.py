@@ -93,14 +93,14 @@ def measure_outputs(options: Options) -> str:
 
 def _get_stored_size(directory: Path) -> int:
     size = 0
-    for path in directory.rglob("*"):
+    for path in directory.rglob("pieces/*"):
         with suppress(FileNotFoundError):
             size += path.stat().st_blocks * 512
     return size
 
 
 def _get_site_sizes(testbed: Testbed) -> tuple[int, int]:
-    """Return the bytes in the site's files, and the bytes that its disks have written."""
+    """Return the bytes in the site's committed pieces, and the bytes that its disks have written."""
     disks = testbed.get_hard_disks().values()
     written_size = sum(disk.get_counters().written_byte_count for disk in disks)
     return sum(_get_stored_size(disk.mount_directory) for disk in disks), written_size
