@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.fetch_plan import FetchPlan
 from costage.blockserver.fetcher import PieceFetcher
-from costage.blockserver.rebuilder import Rebuilder
 from costage.model.config import ServerConfig
 from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
@@ -118,11 +117,6 @@ class Copier:
             await self._run_fetches(plan, is_repair)
             if not missing_blocks or (plan.is_readable() and not is_repair):
                 return CopyResult(sorted(missing_blocks))
-            if request.sources == [request.destination]:
-                window = max(self._window_size // BLOCK_SIZE // 2, 1)
-                await Rebuilder(pool, request, self._pacer, window, self._admit_copy).rebuild_blocks(missing_blocks)
-                if not missing_blocks:
-                    return CopyResult([])
             if not is_repair and request.max_part_count > 1 and plan.list_servers():
                 return await _copy_parts(pool, request, plan.list_servers())
         return await self._encode_blocks(request, missing_blocks, is_repair)

@@ -65,7 +65,9 @@ class PieceFetcher:
                 numbers.append(block.number)
             if numbers:
                 await disk.writeback.finish_write(write)
-                await _await_call(disk.commit_write(write, len(numbers), request.record, account))
+                await _await_call(
+                    disk.run(disk.store.commit_write, write, len(numbers), request.record, account=account)
+                )
             return numbers
         except BaseException:
             disk.writeback.discard_write(write)
@@ -85,7 +87,7 @@ class PieceFetcher:
                 while unrequested and len(reads) < FETCH_WINDOW:
                     index, number = unrequested.popleft()
                     for run in runs[len(loads) : index + 2]:
-                        loads.append(load_run(pool, content_id, run))
+                        loads.append(_load_run(pool, content_id, run))
                     if (run := runs[index]).server not in failed_servers:
                         reads.append((run, number, await self._request_block(pool, content_id, run, number)))
                 if not reads:
@@ -93,7 +95,7 @@ class PieceFetcher:
                 run, number, read = reads[0]
                 try:
                     if run.server not in failed_servers:
-                        yield await receive_block(PieceKey(content_id, run.generation), number, read)
+                        yield await _receive_block(PieceKey(content_id, run.generation), number, read)
                 except (CostageError, TimeoutError) as error:
                     _logger.warning("cannot fetch content %016x from %s: %r", content_id, run.server.name, error)
                     failed_servers.add(run.server)
@@ -110,26 +112,16 @@ class PieceFetcher:
         self._bucket.consume(now, length)
         if delay > 0:
             await asyncio.sleep(delay)
-        return request_block(pool, content_id, run, number)
+        connection, key = pool.get_connection(run.server), PieceKey(content_id, run.generation)
+        return connection.read_block(key, b"", number, length, lambda read: read.context.set(), asyncio.Event())
 
 
-def request_block(
-    pool: ConnectionPool, content_id: int, run: SourceRun, number: int, slack: float = 0.0
-) -> PendingRequest:
-    """Return the argument of `receive_block`."""
-    connection, key = pool.get_connection(run.server), PieceKey(content_id, run.generation)
-    return connection.read_block(
-        key, b"", number, run.block_lengths[number], lambda read: read.context.set(), asyncio.Event(), slack
-    )
-
-
-def load_run(pool: ConnectionPool, content_id: int, run: SourceRun, slack: float = 0.0) -> PendingRequest:
+def _load_run(pool: ConnectionPool, content_id: int, run: SourceRun) -> PendingRequest:
     key, numbers = PieceKey(content_id, run.generation), list(run.block_lengths)
-    connection, duration = pool.get_connection(run.server), len(numbers) * _BLOCK_TIME
-    return connection.load_blocks(key, b"", numbers, duration, lambda _: None, slack=slack)
+    return pool.get_connection(run.server).load_blocks(key, b"", numbers, len(numbers) * _BLOCK_TIME, lambda _: None)
 
 
-async def receive_block(key: PieceKey, number: int, read: PendingRequest) -> TaggedBlock:
+async def _receive_block(key: PieceKey, number: int, read: PendingRequest) -> TaggedBlock:
     await wait_while_receiving(read.context.wait, lambda: [read.connection], _BLOCK_TIMEOUT)
     if read.error:
         raise read.error

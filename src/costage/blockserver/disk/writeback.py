@@ -25,7 +25,7 @@ from costage.model.striping.geometry import PAGE_SIZE
 from costage.model.striping.tags import TaggedBlock
 
 _MAX_SLOT_COUNT = 4 * RUN_BLOCK_COUNT
-MAX_FSYNC_SIZE = SEEK_TIME * TRANSFER_RATE
+_MAX_FSYNC_SIZE = SEEK_TIME * TRANSFER_RATE
 
 
 @dataclass(slots=True)
@@ -81,9 +81,7 @@ class Writeback:
         `buffer` is the one that holds the block's data, if any.
         """
         progress = self._writes.get(write)
-        if not (progress and progress.received_offset > MAX_FSYNC_SIZE and self._slot_allowance):
-            return False
-        if self.is_short_addition(write):
+        if not (progress and progress.received_offset > _MAX_FSYNC_SIZE and self._slot_allowance):
             return False
         if (index := self._runs.lend_slot()) is None:
             return False
@@ -104,7 +102,7 @@ class Writeback:
         progress = self._writes.setdefault(write, _Progress(account))
         self._unsubmitted_size += write.file.end_offset - progress.received_offset
         progress.received_offset = write.file.end_offset
-        if progress.unsubmitted_size >= RUN_SIZE and not self.is_short_addition(write):
+        if progress.unsubmitted_size >= RUN_SIZE:
             self._submit_run(write)
         elif self._unsubmitted_size > 0.75 * self._max_dirty_size:
             self._submit_run(max(self._writes, key=lambda each: self._writes[each].unsubmitted_size))
@@ -115,7 +113,7 @@ class Writeback:
     async def finish_write(self, write: PendingWrite) -> None:
         """Return when what remains for the commit's fsync takes less than a seek."""
         if progress := self._writes.get(write):
-            if progress.slots or (progress.unsubmitted_size > MAX_FSYNC_SIZE and not self.is_short_addition(write)):
+            if progress.slots or progress.unsubmitted_size > _MAX_FSYNC_SIZE:
                 self._submit_run(write, is_last=True)
             self.discard_write(write)
             while progress.operation_count:
@@ -125,10 +123,6 @@ class Writeback:
         if progress := self._writes.pop(write, None):
             self._unsubmitted_size -= progress.unsubmitted_size
             self._return_slots(progress.slots.values())
-
-    def is_short_addition(self, write: PendingWrite) -> bool:
-        """A commit copies blocks to an existing piece. Until then, the page cache saves a disk write and a read."""
-        return write.block_count <= RUN_BLOCK_COUNT and write.key in self._store.inventory
 
     def _return_slots(self, indexes: Collection[int]) -> None:
         self._slot_allowance += len(indexes)

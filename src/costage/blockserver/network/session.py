@@ -302,7 +302,8 @@ class ConnectionHandler:
 
     async def _commit_write(self, write: PendingWrite, block_count: int, record: bytes) -> None:
         await self._disk.writeback.finish_write(write)
-        await self._disk.commit_write(write, block_count, record, self._outbox.loader.account)
+        account = self._outbox.loader.account
+        await self._disk.run(self._disk.store.commit_write, write, block_count, record, account=account)
 
     def _discard_write(self, write: PendingWrite) -> asyncio.Future[None]:
         self._disk.writeback.discard_write(write)

@@ -9,7 +9,7 @@ import itertools
 from collections.abc import Sequence
 
 from costage.model.errors import IntegrityError
-from costage.model.striping.galois import add_multiple, combine_buffers, invert_element, multiply_elements
+from costage.model.striping.galois import combine_buffers, invert_element, multiply_elements
 from costage.model.striping.geometry import get_parity_index, get_parity_number
 from costage.model.striping.tags import (
     PAGE_TAGS_SIZE,
@@ -45,38 +45,10 @@ def compute_parities(
     payloads = combine_buffers(matrix, [block.data for block in blocks], max(len(block.data) for block in blocks))
     coded_tags = combine_buffers(matrix, list(map(_select_coded_tags, blocks)), _CODED_TAGS_SIZE)
     numbers = [get_parity_number(stripe_index, index) for index in range(parity_count)]
-    return [_build_block(content_id, *each) for each in zip(numbers, payloads, coded_tags, strict=True)]
-
-
-def _build_block(content_id: int, number: int, data: bytearray, coded_tags: bytearray) -> TaggedBlock:
-    """Tag a parity block, or verify a data block against its reconstructed tags."""
-    tags = bytes(coded_tags)
-    if number < 0:
-        return TaggedBlock(number, data, tags + compute_block_tag(content_id, number, data, tags))
-    block = TaggedBlock(number, data, tags[:PAGE_TAGS_SIZE] + bytes(TAG_SIZE) + tags[PAGE_TAGS_SIZE:])
-    if not verify_block(content_id, block):
-        raise IntegrityError(f"reconstructed block {number} of content {content_id:016x} does not match its tag")
-    return block
-
-
-def list_operands(block_number: int, stripe_index: int, data_numbers: Sequence[int]) -> list[int]:
-    """Return the blocks from which `BlockAccumulator` computes a data or parity block."""
-    return [get_parity_number(stripe_index) if number == block_number else number for number in data_numbers]
-
-
-class BlockAccumulator:
-    """Computes a block from its verified operands, in any order and without keeping them."""
-
-    def __init__(self, number: int, length: int) -> None:
-        self._number, self._data, self._coded_tags = number, bytearray(length), bytearray(_CODED_TAGS_SIZE)
-
-    def add_block(self, block: TaggedBlock) -> None:
-        factor = _get_factor(block.number) if self._number < 0 and get_parity_index(self._number) else 1
-        add_multiple(self._data, factor, block.data)
-        add_multiple(self._coded_tags, factor, _select_coded_tags(block))
-
-    def build_block(self, content_id: int) -> TaggedBlock:
-        return _build_block(content_id, self._number, self._data, self._coded_tags)
+    return [
+        TaggedBlock(number, data, tags + compute_block_tag(content_id, number, data, tags))
+        for number, data, tags in zip(numbers, payloads, map(bytes, coded_tags), strict=True)
+    ]
 
 
 def _compute_coefficients(block_number: int, others: Sequence[TaggedBlock], absent_number: int | None) -> bytes:
@@ -108,7 +80,10 @@ def reconstruct_block(
     matrix = (_compute_coefficients(block_number, others, absent_number),)
     (data,) = combine_buffers(matrix, [other.data for other in others], length)
     (tags,) = combine_buffers(matrix, list(map(_select_coded_tags, others)), _CODED_TAGS_SIZE)
-    return _build_block(content_id, block_number, data, tags)
+    block = TaggedBlock(block_number, data, bytes(tags[:PAGE_TAGS_SIZE] + bytes(TAG_SIZE) + tags[PAGE_TAGS_SIZE:]))
+    if not verify_block(content_id, block):
+        raise IntegrityError(f"reconstructed block {block_number} of content {content_id:016x} does not match its tag")
+    return block
 
 
 def reconstruct_pages(

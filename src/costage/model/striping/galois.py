@@ -71,9 +71,3 @@ def combine_buffers(matrix: tuple[bytes, ...], buffers: Sequence[Buffer], length
         length, len(operands), len(matrix), _build_tables(matrix), _list_addresses(operands), _list_addresses(results)
     )
     return results
-
-
-def add_multiple(target: bytearray, factor: int, buffer: Buffer) -> None:
-    """Add `factor` times `buffer`, truncated or zero-padded, to `target`."""
-    tables, source = _build_tables((bytes([factor]),)), ctypes.c_void_p(_list_addresses([buffer])[0])
-    _library.ec_encode_data_update(min(len(target), len(buffer)), 1, 1, 0, tables, source, _list_addresses([target]))
