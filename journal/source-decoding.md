@@ -10,15 +10,18 @@ The release waited 41 and 64%, because it left more reads on the slow disk.
 
 | Option | Verdict |
 | --- | --- |
-| Leave reads on the slow disk while it can meet their deadlines (`find_timely_route`), and delay a failover over a link by 1 s | This was the design. It had no measured gain, and does nothing for a lost host. Deleted, with the route cost for operands on a link. |
+| Leave reads on the slow disk while it can meet their deadlines (`find_timely_route`) | This was the design. It had no measured gain, and does nothing for a lost host. Deleted, with the route cost for operands on a link. |
 | Fetch the whole span, so that the operands are needed anyway | Not built: three to ten times the bytes. |
 | Each operand's server pushes its pages to one of them | Not built: it needs a rendezvous, and saves only a round trip inside the site. |
 | **The parity block's server reads the operands and sends the result** | Chosen. It runs the client's own planner on a layout of one row, so there is no second decoder. |
 
 The server reads with the client's claims, marked as delegated. Without that mark, no read would release the parity blocks that the client's connection has loaded.
 
-A failed decoding does not say which operand is at fault. The client then fetches the operands itself, which finds the fault as before. Our first
-version instead avoided the decoding server when its reply was late, and a mute operand so cost 2.2 s instead of 1.2.
+A failed decoding does not say which operand is at fault. The client then fetches the operands itself, which finds the fault as before. Only the server
+may decide that: our first version did so whenever a decoding was 0.5 s late, which on a congested link would multiply the bytes again.
+
+We also deleted the delay of 1 s before a failover over a link, since no failover multiplies bytes any more. That was wrong. A failover still repeats the pending
+bytes, and a test's reader on a link of 2 MB/s got 1.08 and was revoked. The delay is back.
 
 ## Results
 

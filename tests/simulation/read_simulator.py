@@ -7,7 +7,6 @@ import random
 from dataclasses import dataclass, field
 from functools import cache
 
-from costage.blockserver.network.decoder import OPERAND_TIMEOUT
 from costage.model.errors import AccessDeniedError, UnavailableError
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
@@ -22,6 +21,8 @@ from tests.striping import stripe_content
 CONTENT_ID = 12345
 CONTENT = random.Random(0).randbytes(20 * BLOCK_SIZE + 5000)
 ERROR_TYPES = {"erased": BlockMissingError, "denying": AccessDeniedError}
+SILENT_OPERAND_DELAY = 0.1
+"""A decoding server finds a mute one as fast as any client at its site."""
 ROUND_TRIPS = {"east": 0.0002, "west": 0.03, "north": 0.045}
 
 
@@ -137,7 +138,7 @@ class ReadSimulator:
             server.loads.append([source.block_number for source in request.sources])
         row = request.decoding_row if isinstance(request, Fetch) else None
         if row and (faults := {self.servers[name].fault for name in row.server_names if name} - {None}):
-            delay += OPERAND_TIMEOUT * ("mute" in faults)
+            delay += SILENT_OPERAND_DELAY * ("mute" in faults)
             self._schedule_event(delay, request, self.planner.handle_failure, UnavailableError("cannot decode"))
             return
         data, tags = bytearray(), b""

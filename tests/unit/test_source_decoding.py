@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import socket
 import time
 
 import pytest
@@ -76,7 +77,7 @@ async def test_reader_reconstructs_by_itself_if_the_server_cannot(tmp_path, monk
         assert await read_remotely(servers, [(10, RUNS)], [2]) >= 101 * PAGE_SIZE
 
 
-async def test_decoding_needs_a_grant_valid_blocks_and_servers_of_the_same_site(tmp_path):
+async def test_decoding_needs_a_grant_valid_blocks_and_responsive_servers_of_the_same_site(tmp_path, monkeypatch):
     async def request_decoding(decoding, user="alice"):
         reply = asyncio.get_running_loop().create_future()
         grant = servers.authority.issue_grant(user, KEY.content_id)
@@ -101,3 +102,10 @@ async def test_decoding_needs_a_grant_valid_blocks_and_servers_of_the_same_site(
         with pytest.raises(UnavailableError, match="west0 is unreachable"):
             await request_decoding(replace(valid, row=("west0", *valid.row[1:])))
         assert await request_decoding(valid) == CONTENT[2 * BLOCK_SIZE :][:PAGE_SIZE]
+        monkeypatch.setattr(decoder, "OPERAND_TIMEOUT", 1000.0)
+        monkeypatch.setattr("costage.transfer.connection.SILENCE_TIMEOUT", 1000.0)
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+            servers.servers["mute"] = replace(servers.servers[ROW[0]], name="mute", address=address)
+            with pytest.raises(UnavailableError, match="mute has not answered"):
+                await request_decoding(replace(valid, row=("mute", *valid.row[1:])))

@@ -38,6 +38,7 @@ MAX_OPERAND_SIZE, MAX_UNSENT_SIZE = 18 * BLOCK_SIZE, 6 * BLOCK_SIZE
 """Of all requests together."""
 OPERAND_TIMEOUT = 1.0
 """Counts from the request's deadline."""
+_POLL_INTERVAL = 0.05
 _IDLE_TIMEOUT = 2 * MAX_SLACK
 
 
@@ -135,13 +136,21 @@ class Decoder:
             if len(results) == len(set(keys)):
                 has_ended.set()
 
+        def has_silent_operand() -> bool:
+            healths = reader.planner.routes.servers
+            return any(healths[name].is_silent for name in file.replicas[0].layout.servers if name in healths)
+
         # The row has no spare operand, so any failure that the planner meets is final.
         read, file.request_refresh = Read(file, store_part), has_ended.set
         try:
             reader.request_parts(read, range(0), [(key, time.monotonic() + request.slack) for key in keys])
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(min(max(request.slack, 0), MAX_SLACK) + OPERAND_TIMEOUT):
-                    await has_ended.wait()
+            deadline = time.monotonic() + min(max(request.slack, 0), MAX_SLACK) + OPERAND_TIMEOUT
+            while not has_ended.is_set():
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_POLL_INTERVAL):
+                        await has_ended.wait()
+                if time.monotonic() > deadline or has_silent_operand():
+                    break
             if not results.keys() >= set(keys):
                 raise UnavailableError(f"cannot decode piece {request.key}: {reader.planner.describe_delay(file)}")
         finally:

@@ -14,6 +14,8 @@ _REVIEW_INTERVAL = 0.012
 _PING_TOLERANCE = 0.025
 _LINK_PING_TOLERANCE = 0.3
 """A lost packet delays one connection for about this long."""
+_LINK_FAILOVER_DELAY = 1.0
+"""A failover that repeats the pending bytes on a link would turn brief congestion into a collapse."""
 _WITNESS_COUNT = 3
 _WITNESS_FACTOR = 4
 """A server is silent if its ping takes this many times as long as those of other servers in its row."""
@@ -43,11 +45,7 @@ class StallDetector:
         block_time = request.read.file.block_size / health.rate
         failover_delay = site.round_trip + _FAILOVER_DELAY + _FAILOVER_FACTOR * (site.delay + block_time)
         # A server that is short of memory postpones a load until the reader has caught up with the previous one.
-        has_late_decoding = False
-        if -slack > failover_delay and isinstance(request, Fetch) and request.decoding_row:
-            has_late_decoding = now >= health.decoding_retry_at
-            self.record_decoding_failure(now, request)
-        elif -slack > failover_delay and isinstance(request, Fetch):
+        if -slack > failover_delay + _get_link_delay(request) and isinstance(request, Fetch):
             health.avoided_until = max(health.avoided_until, now + _FAILOVER_DELAY + interval)
         if health.ping_ended_at > request.sent_at:
             # The ping follows the reply that the server is sending.
@@ -59,7 +57,7 @@ class StallDetector:
             isinstance(request, Fetch) and health.is_slow and not site.has_general_slowdown and _distrust_loads(request)
         )
         request.review_at = now + min(interval, _PROBE_INTERVAL)
-        return has_lost_loads or has_late_decoding or health.get_cost(now) != old_cost
+        return has_lost_loads or health.get_cost(now) != old_cost
 
     def record_reply(self, now: float, request: Request, backlog: float, service_rate: float) -> bool:
         """Return whether the reply has changed the cost of its server."""
@@ -108,8 +106,9 @@ class StallDetector:
         others = [self._routes.get_health(witness) for witness in witnesses]
         delays = [other.get_ping_delay(math.inf) for other in others] or [0.0]
         if _WITNESS_FACTOR * statistics.median_low(delays) < delay:
-            health.is_silent = health.ping_ended_at == math.inf
-            health.avoided_until = now + min(_AVOIDANCE_FACTOR * delay, _MAX_AVOIDANCE_TIME)
+            if delay > _get_link_delay(request):
+                health.is_silent = health.ping_ended_at == math.inf
+                health.avoided_until = now + min(_AVOIDANCE_FACTOR * delay, _MAX_AVOIDANCE_TIME)
         elif now >= site.avoided_until:
             site_delay = statistics.median_low(other.get_ping_delay(now) for other in others)
             if site.round_trip and site_delay > _LINK_PING_TOLERANCE / 2:
@@ -124,6 +123,12 @@ def _distrust_loads(fetch: Fetch) -> bool:
     for load in loads:
         load.is_complete = False
     return bool(loads)
+
+
+def _get_link_delay(request: Load | Fetch) -> float:
+    read = request.read
+    has_cheap_failover = read.fetches_whole_stripes or len(read.file.replicas) > 1
+    return _LINK_FAILOVER_DELAY if request.health.site.round_trip and not has_cheap_failover else 0.0
 
 
 def _list_other_servers(request: Load | Fetch) -> list[ServerEndpoint]:
