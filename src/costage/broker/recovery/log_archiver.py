@@ -9,7 +9,7 @@ from typing import Any
 
 from costage.model.config import ServerConfig
 from costage.model.errors import CostageError, NotLeaderError, UnavailableError
-from costage.model.jobs import Job
+from costage.model.jobs import Job, JobStatus
 from costage.model.records import Recall
 from costage.model.segments import CatalogSegment
 from costage.model.state import Change, Delta
@@ -58,6 +58,11 @@ def _needs_archive(request: BrokerRequest[Any]) -> bool:
     return isinstance(request, ChangeRequest) and not (is_staged or isinstance(request, _UNARCHIVED_REQUESTS))
 
 
+def _reports_job_end(request: BrokerRequest[Any], reply: Any) -> bool:
+    views = [reply] if isinstance(request, job_api.GetJob) else reply if isinstance(request, job_api.ListJobs) else ()
+    return any(view.state.is_final for view in views)
+
+
 def _list_new_segment_ids(changes: Sequence[Change]) -> list[str]:
     return [change.segment_id for change in changes if type(change) is CatalogSegment]
 
@@ -89,7 +94,7 @@ class LogArchiver:
         self._early_deltas: list[CommittedDelta] = []
         self._environments: dict[bytes, bytes] = {}
         self._head = Position()
-        self._requested_sequence = 0
+        self._requested_sequence = self._job_end_sequence = 0
         self._serial_numbers = itertools.count(1)
         self._fences: dict[str, Fence] = {}
         self._failing_names: set[str] = set()
@@ -113,26 +118,30 @@ class LogArchiver:
         delta = CommittedDelta(previous.digest, position, data, self._environments, segment_ids, self._get_time())
         self._environments = {}
         (self._planner.add_delta if self._planner else self._early_deltas.append)(delta)
-        # Nobody waits for this, but a recovery that lacked the recall would repeat it.
-        if any(type(change) is Recall and change.mover for change in changes):
-            self._request_sync()
+        has_job_end = any(type(change) is JobStatus and change.state.is_final for change in changes)
+        if has_job_end or not self._job_end_sequence:  # An earlier term may have left one unarchived.
+            self._job_end_sequence = position.sequence
+        # Nobody waits for a recall's assignment, but a recovery that lacked it would repeat the recall.
+        if has_job_end or any(type(change) is Recall and change.mover for change in changes):
+            self._request_sync(position.sequence)
 
-    def _request_sync(self) -> int:
-        self._requested_sequence = self._head.sequence
+    def _request_sync(self, sequence: int) -> None:
+        self._requested_sequence = max(self._requested_sequence, sequence)
         self._has_work.set()
-        return self._requested_sequence
 
     async def wait_for_archive(self, request: BrokerRequest[Any], reply: Any) -> None:
         """Return once a recovery would find what the committed `request` has changed, or raise UnavailableError."""
         if _needs_archive(request):
-            await self._wait_for_head(needs_two_sites=not isinstance(request, _JOB_AND_SETTING_REQUESTS))
-        elif isinstance(request, job_api.GetJob) and reply.state.is_final:
+            await self._wait_for_delta(
+                self._head.sequence, needs_two_sites=not isinstance(request, _JOB_AND_SETTING_REQUESTS)
+            )
+        elif _reports_job_end(request, reply):
             # The end of a job acknowledges its result, but a slow disk must not make `status` fail.
             with contextlib.suppress(UnavailableError):
-                await self._wait_for_head(needs_two_sites=False)
+                await self._wait_for_delta(self._job_end_sequence, needs_two_sites=False)
 
-    async def _wait_for_head(self, *, needs_two_sites: bool) -> None:
-        sequence = self._request_sync()
+    async def _wait_for_delta(self, sequence: int, *, needs_two_sites: bool) -> None:
+        self._request_sync(sequence)
         try:
             async with asyncio.timeout(_REPLY_TIMEOUT):
                 while not (plan := self._planner) or sequence > (
