@@ -386,7 +386,8 @@ class StateFollower:
 
     async def _get_status(self, identity: Identity, request: store_api.GetPeerStatus) -> PeerStatus:
         identity.require_admin()
-        missing_count = len(self.state.segments.keys() - self.catalog.segments.keys())
+        is_stale = self.namespace.get_stale_kinds()  # A year of outputs has 73,000 segments.
+        missing_count = len(self.state.segments.keys() - self.catalog.segments.keys()) if is_stale else 0
         is_following = self.is_etcd_reachable or self._follow_task.done()
         archived_position = await self._find_archived_position() if request.with_archive else Position()
         return PeerStatus(self.logged.position, is_following, missing_count, archived_position, self.recovery_obstacle)

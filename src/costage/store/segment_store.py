@@ -8,13 +8,14 @@ import os
 import re
 import time
 from collections.abc import Callable, Collection
+from operator import attrgetter
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from costage.model.durable import create_directory, write_file
 from costage.model.errors import IntegrityError, UnavailableError, UsageError
-from costage.model.segments import Purge, Segment
+from costage.model.segments import CatalogSegment, Purge, Segment
 from costage.model.state import ClusterState
 from costage.protocol.store_api import ReadSegment, WriteSegment
 from costage.store.catalog import Catalog, find_obsolete_segments
@@ -140,9 +141,14 @@ class SegmentStore:
         if catalog.is_rebuilding:
             await asyncio.to_thread(catalog.discard_if_corrupt)
         # The leader's state also has records that may never commit; its time advances only at a commit.
-        committed = (record for record in state.segments.values() if record.created_at <= state.time)
-        records = sorted(committed, key=lambda record: record.index)
-        obsolete_records = find_obsolete_segments(catalog.segments.values(), records)
+        all_records, commit_time, loaded = list(state.segments.values()), state.time, catalog.segments
+
+        def compare_segments() -> tuple[list[CatalogSegment], list[CatalogSegment]]:
+            records = sorted((each for each in all_records if each.created_at <= commit_time), key=attrgetter("index"))
+            obsolete = find_obsolete_segments(loaded.values(), records)
+            return obsolete, records if obsolete else [each for each in records if each.segment_id not in loaded]
+
+        obsolete_records, records = await asyncio.to_thread(compare_segments)
         for record in obsolete_records:
             # The retention of the file starts now.
             (self._directory / record.segment_id).touch()
@@ -161,16 +167,19 @@ class SegmentStore:
 
     async def _check_files(self, segment_ids: set[str]) -> None:
         """Fetch the missing files, verify one other, and remove those that no record can refer to any more."""
-        paths = {path.name: path for path in await asyncio.to_thread(list, self._directory.iterdir())}
-        self._scrubbed_id = min(
-            (segment_id for segment_id in segment_ids if segment_id > self._scrubbed_id),
-            default=min(segment_ids, default=""),
-        )
-        for segment_id in segment_ids - (paths.keys() - {self._scrubbed_id}):
+
+        def compare_files() -> tuple[set[str], set[str]]:
+            names = set(os.listdir(self._directory))
+            later_ids = (segment_id for segment_id in segment_ids if segment_id > self._scrubbed_id)
+            self._scrubbed_id = min(later_ids, default=min(segment_ids, default=""))
+            return segment_ids - (names - {self._scrubbed_id}), names - segment_ids
+
+        unverified_ids, unused_names = await asyncio.to_thread(compare_files)
+        for segment_id in unverified_ids:
             await self.ensure_segment(segment_id)
         if not self._is_checkpoint_known:
             return  # An agent that starts while etcd is down cannot tell which files hold pages.
-        for name in paths.keys() - segment_ids:
+        for path in map(self._directory.joinpath, unused_names):
             with contextlib.suppress(FileNotFoundError):
-                if time.time() - paths[name].stat().st_mtime > UNREFERENCED_FILE_RETENTION:
-                    paths[name].unlink()
+                if time.time() - path.stat().st_mtime > UNREFERENCED_FILE_RETENTION:
+                    path.unlink()
