@@ -133,6 +133,11 @@ class TestbedRun:
             self._set_fault(fault, True)
             self._set_fault(fault, False)
 
+    def _discard_interrupted_uploads(self):
+        """An acknowledged output among them would be missing from the audits."""
+        self._retry_admin("salvage")
+        self._testbed.run_command("archive", [*COSTAGE_COMMAND, "rm", "-r", "/outputs/demo/recovered"])
+
     def apply_fault(self, fault):
         match fault.fault:
             case "backup":
@@ -141,6 +146,8 @@ class TestbedRun:
                 if fault.arguments:
                     self._erase_control_state()
                 self._retry_admin("restore", "--force", self._directory / LOAD_BACKUP_NAME)
+                if fault.arguments:
+                    self._discard_interrupted_uploads()
             case "drain":
                 self._drain_server(fault.arguments[0], fault.duration)
             case _:
