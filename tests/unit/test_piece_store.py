@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.inventory import MAX_DAMAGE_COUNT, Inventory
+from costage.blockserver.disk.piece import RUN_SPAN
 from costage.blockserver.disk.scrubber import scrub_pieces
 from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.errors import UsageError
@@ -341,3 +342,13 @@ def test_repair_reclaims_the_space_of_the_corrupt_blocks(store):
     assert store.inventory.used_bytes == intact_size
     assert read_listed_blocks(store) == BLOCKS and store.describe_piece(KEY).record == b"record"
     check_accounting(store)
+
+
+@pytest.mark.parametrize(("free_size", "min_size"), [(10**9, RUN_SPAN), (RUN_SPAN, BLOCK_SIZE)])
+def test_first_block_allocates_its_run_if_the_disk_has_room_and_the_commit_frees_the_rest(store, free_size, min_size):
+    store._file_system_free_bytes = free_size
+    store.write_block(write := PendingWrite(KEY), block := create_block(KEY, 0, BLOCK_SIZE))
+    assert min_size <= os.stat(write.path).st_blocks * 512 < min_size + BLOCK_SIZE
+    store.commit_write(write, 1, b"")
+    assert get_path(store).stat().st_blocks * 512 < 2 * BLOCK_SIZE
+    assert get_path(store).read_bytes().startswith(b"CSTP") and read_listed_blocks(store) == [block]

@@ -16,8 +16,8 @@ from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
-from costage.blockserver.disk.meter import Segment
-from costage.model.linux import PageCacheProbe
+from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, Segment
+from costage.model.linux import PageCacheProbe, allocate_range
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import TAGS_SIZE, Buffer, TaggedBlock, count_pages, verify_block
 from costage.protocol.block import MAX_RECORD_SIZE, PieceKey
@@ -39,6 +39,7 @@ _BLOCK_PREFIX_SIZE = BLOCK_HEADER.size + TAGS_SIZE
 MAX_BLOCK_COUNT = 1 << 20
 SLOT_SIZE = PAGE_SIZE + BLOCK_SIZE
 """A buffer for a block as it is stored: the page that ends with its tags, and its data."""
+RUN_SPAN = RUN_BLOCK_COUNT * SLOT_SIZE
 _serial_numbers = itertools.count()
 
 
@@ -160,6 +161,11 @@ class PieceFile:
         self._write_content(block.data, offset)
         self.blocks[block.number] = offset, len(block.data)
         self.end_offset = offset + len(block.data)
+
+    def allocate_run(self) -> None:
+        """Allocate the run of the next block. ext4 would allocate cached blocks apart from those written directly."""
+        with contextlib.suppress(OSError):  # The write of the block reports a full or failed disk.
+            allocate_range(self.descriptor, self.end_offset - self.end_offset % RUN_SPAN, RUN_SPAN)
 
     def append_slot(self, block: TaggedBlock, slot: memoryview) -> int:
         """Append a full block after a full one, without I/O or a copy of its data. Return the offset for `slot`."""

@@ -21,7 +21,7 @@ from typing import TypeVar
 import msgspec
 
 from costage.blockserver.disk.inventory import Inventory
-from costage.blockserver.disk.piece import FORMAT_VERSION, MAX_BLOCK_COUNT, PieceFile
+from costage.blockserver.disk.piece import FORMAT_VERSION, MAX_BLOCK_COUNT, RUN_SPAN, PieceFile
 from costage.model.durable import create_directory, sync_directory, write_file
 from costage.model.errors import AccessDeniedError, CostageError, IntegrityError, ProtocolError, UsageError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_stored_size
@@ -156,7 +156,13 @@ class PieceStore:
             if write.block_count >= MAX_BLOCK_COUNT:
                 raise ProtocolError(f"piece {write.key} exceeds the limit of {MAX_BLOCK_COUNT} blocks")
             self._reserve_space(write, get_stored_size(len(block.data)))
-            self._open_incoming(write).append_block(block)
+            file = self._open_incoming(write)
+            # Short pieces keep the rest of their run until the commit, which must not fill the disk.
+            if len(block.data) == BLOCK_SIZE and self._file_system_free_bytes > 2 * RUN_SPAN * len(self._open_writes):
+                file.allocate_run()
+            if not write.block_count:
+                file.write_header(b"")  # It reaches the disk with the first run, which saves the commit a seek.
+            file.append_block(block)
             write.block_count += 1
 
     def defer_block(self, write: PendingWrite, block: TaggedBlock, slot: memoryview) -> int | None:
@@ -455,7 +461,8 @@ class PieceStore:
     def _publish_piece(self, write: PendingWrite, incoming: PieceFile, record: bytes) -> PieceFile:
         if incoming.has_space_for(record):
             piece = incoming
-            piece.write_header(record)
+            if record or not write.block_count:
+                piece.write_header(record)
             piece.write_index()
         else:
             os.unlink(write.path)

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 
 from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, RUN_SIZE, SEEK_TIME, TRANSFER_RATE
 from costage.blockserver.disk.operations import DiskAccount, DiskOperation
-from costage.blockserver.disk.piece import SLOT_SIZE
+from costage.blockserver.disk.piece import RUN_SPAN, SLOT_SIZE
 from costage.blockserver.disk.runs import RunTable
 from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.linux import allocate_range, write_back_range
@@ -145,7 +145,7 @@ class Writeback:
             self._has_progressed.set()
             self._has_progressed.clear()
 
-        padding_size = 0 if is_last else -(offset + size) % (RUN_BLOCK_COUNT * SLOT_SIZE)
+        padding_size = 0 if is_last else -(offset + size) % RUN_SPAN
         buffers = {slot_offset: self._slots[index] for slot_offset, index in slots.items()}
         function = functools.partial(_write_run, write.path, offset, size, padding_size, buffers)
         expected_time = SEEK_TIME + size / TRANSFER_RATE
