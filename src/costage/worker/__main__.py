@@ -1,5 +1,11 @@
 """`python -m costage.worker`: a pilot. A backend starts it with `TICKET_VARIABLE` and `RANK_VARIABLE`."""
 
+# ruff: noqa: E402
+
+import gc
+
+gc.disable()  # Until `main`: searching the modules for garbage takes a tenth of the imports' time.
+
 import contextlib
 import os
 import resource
@@ -65,6 +71,8 @@ def _run_pilot(ticket: api.Ticket, link: AgentLink, first_frame: api.AgentFrame)
 
 
 def main() -> None:
+    gc.freeze()
+    gc.enable()
     ticket = msgspec.json.decode(os.environ.pop(api.TICKET_VARIABLE), type=api.Ticket)
     link = AgentLink(ticket, int(os.environ.pop(api.RANK_VARIABLE)) + int(os.environ.get("SLURM_PROCID", "0")))
     try:

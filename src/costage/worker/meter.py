@@ -124,6 +124,7 @@ class SupervisorMeter:
         self.directory = create_counter_directory(os.urandom(16).hex())
         self.stop_notice: Notice | None = None
         self.stop_notice_at = 0.0
+        self.on_stop_notice: Callable[[], None] = lambda: None
         self._reservation = reservation
         self._link = link
         self._on_notice = on_notice
@@ -287,6 +288,7 @@ class SupervisorMeter:
         if not self.stop_notice:
             self.stop_notice_at = time.monotonic()
             self.stop_notice = find_stop_notice([notice], self._reservation.on_revoke)
+            self.on_stop_notice()
 
     def list_usages(self) -> list[WorkerUsage]:
         return [_build_usage(index, share) for index, share in self._shares.items()]

@@ -2,11 +2,11 @@
 
 import contextlib
 import os
+import select
 import subprocess
 import sys
 import tempfile
 import threading
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -19,7 +19,7 @@ MAX_MOUNT_RATE = 50e6
 """The reserved rate that one mount process serves. For sparse readers it transfers up to ten times as much."""
 MOUNT_PREFIX = "costage-mount-"
 UNMOUNT_TIMEOUT = 5.0
-_POLL_INTERVAL = 0.005
+_POLL_INTERVAL_MS = 100
 _MALLOC_TUNABLES = "glibc.malloc.top_pad=0x4000000:glibc.malloc.mmap_threshold=0x2000000"
 """Keep freed blocks. Returning them to the kernel holds the GIL for several ms, while readers wait."""
 
@@ -29,7 +29,7 @@ class Mount:
 
     def __init__(self, environment: dict[str, str], log_path: Path, options: list[str]) -> None:
         # Not in the job directory: its recursive removal would enter a stale mount and remove the user's outputs.
-        self.directory = tempfile.mkdtemp(prefix=MOUNT_PREFIX)
+        self.directory = tempfile.mkdtemp(prefix=f"{MOUNT_PREFIX}{os.getpid()}-")
         self._log_path = log_path
         environment = {"GLIBC_TUNABLES": _MALLOC_TUNABLES} | environment
         with log_path.open("wb") as log:
@@ -52,9 +52,11 @@ class Mount:
 
     def wait_until_ready(self, raise_if_failed: Callable[[], None]) -> None:
         """Wait without a timeout: the mount needs an agent, and the supervisor's meter counts a delay."""
-        while not os.path.ismount(self.directory):
-            raise_if_failed()
-            time.sleep(_POLL_INTERVAL)
+        with open("/proc/self/mounts", "rb", buffering=0) as mount_table:
+            (poller := select.poll()).register(mount_table, select.POLLPRI)  # Reports each change.
+            while not os.path.ismount(self.directory):
+                raise_if_failed()
+                poller.poll(_POLL_INTERVAL_MS)
 
     def is_running(self) -> bool:
         return self._process.poll() is None

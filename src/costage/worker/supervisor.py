@@ -39,7 +39,8 @@ from costage.worker.stale_mounts import remove_stale_mounts
 from costage.worker.task_runner import Task, TaskRunner
 from costage.worker.task_tokens import TaskTokens
 
-_POLL_INTERVAL = 0.05
+_POLL_INTERVAL, _IDLE_POLL_INTERVAL = 0.05, 0.5
+"""Between a revocation notice and its SIGTERM; and otherwise, when whatever is urgent wakes the main thread."""
 _MAX_PENDING_SAVE_COUNT = 4
 """For each worker. It hides the round trips of short tasks' saves, and bounds the scratch space in an outage."""
 
@@ -65,6 +66,8 @@ class WorkerSupervisor:
         self._tasks: dict[int, Share] = {}
         """By worker index, its latest task."""
         self._assigned_workers: queue.SimpleQueue[int] = queue.SimpleQueue()
+        self._wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
+        """For the main thread. Unlike an event, it has no lock that a signal handler's exception could leave held."""
         self._has_mounted = threading.Event()
         self._failure: ShareError | None = None
         """Why further tasks would fail too."""
@@ -77,6 +80,7 @@ class WorkerSupervisor:
         self._meter = SupervisorMeter(
             reservation, link, self._log_notice, launch.grace_period if launch.job.task_count > 1 else None
         )
+        self._meter.on_stop_notice = lambda: self._wakeups.put(None)
         for index, thread_count in thread_counts.items():
             self._meter.add_share(Share(index, thread_count, []), self._workers[index].reaper_id)
         self._environment = launch.environment | {COUNTER_DIRECTORY_VARIABLE: str(self._meter.directory.path)}
@@ -92,6 +96,8 @@ class WorkerSupervisor:
 
     def handle_frame(self, frame: api.AgentFrame) -> None:
         """Call it once the session has `frame`. It does not block."""
+        if self._link.is_stopping:
+            self._wakeups.put(None)
         for command in frame.commands if self._mounts else ():
             if isinstance(command, api.AssignTask):
                 self._assigned_workers.put(command.worker_index)
@@ -151,8 +157,17 @@ class WorkerSupervisor:
                 print(format_notice(self._environment["COSTAGE_JOB_ID"], notice), file=log)
 
     def _run_threads(self) -> None:
+        running_indexes = set(self._workers)
+
+        def run_worker(index: int) -> None:
+            try:
+                self._run_worker(index)
+            finally:
+                running_indexes.remove(index)
+                self._wakeups.put(None)
+
         # Daemon threads, because one that is saving an output at an isolated site never returns.
-        threads = [threading.Thread(target=self._run_worker, args=[index], daemon=True) for index in self._workers]
+        threads = [threading.Thread(target=run_worker, args=[index], daemon=True) for index in self._workers]
         for thread in threads:
             thread.start()
         try:
@@ -164,12 +179,12 @@ class WorkerSupervisor:
             for index in self._workers:
                 self._meter.finish_share(index)
             self._has_mounted.set()
-            for thread in threads:
-                while thread.is_alive():
-                    self._tokens.renew_tokens()
-                    thread.join(_POLL_INTERVAL)
-                    with contextlib.suppress(ShareError):
-                        self._raise_if_unable()
+            while running_indexes:
+                self._tokens.renew_tokens()
+                with contextlib.suppress(queue.Empty):
+                    self._wakeups.get(timeout=_POLL_INTERVAL if self._meter.stop_notice else _IDLE_POLL_INTERVAL)
+                with contextlib.suppress(ShareError):
+                    self._raise_if_unable()
         except _GracePeriodExpiredError:
             deadline = time.monotonic() + DRAIN_TIMEOUT
             for thread in threads:
