@@ -172,7 +172,7 @@ class Scheduler:
             lifecycle.runtimes,
             timeline,
             estimator,
-            DiskPool(context, index, self._table, self._costs, timeline),
+            DiskPool(context, index, self._table, self._space, self._costs, timeline),
         )
         booker = Booker(context, index, lifecycle, self._space, self._quotas, self._costs, timeline)
         queue_order = self._complete_round.queue_order if self._complete_round else None

@@ -28,13 +28,15 @@ def create_pool(create_model):
 
 
 def submit_reader(model, worker_count, disk_factor=1, *, files_per_task=None, user="demo", **fields):
-    """Its workers read at `RATE`, so 20 of them take 60 s."""
+    """Its workers read through the mount at `RATE`, so 20 of them take 60 s."""
+    command = fields.pop("command", (f"read-{user}", "{files}"))
     fields = {"site": "west", "worker_count": worker_count, "rate": RATE, "time_limit": 3000 / worker_count} | fields
-    spec = JobSpec(("/data/a",), (f"read-{user}",), files_per_task=files_per_task, **fields)
+    spec = JobSpec(("/data/a",), command, files_per_task=files_per_task, **fields)
     job_id = model.submit_job(spec, 1, user).id
     profile = model.profiles[job_id]
     task_times = [size / RATE for size in profile.task_sizes]
-    model.profiles[job_id] = profile._replace(task_times=task_times, disk_factor=disk_factor)
+    link_factor = disk_factor if "{files}" in command else 1
+    model.profiles[job_id] = profile._replace(task_times=task_times, disk_factor=disk_factor, link_factor=link_factor)
     return job_id
 
 
@@ -130,3 +132,41 @@ def test_job_for_any_site_avoids_a_site_whose_disks_it_exceeds(create_pool):
     job_id = submit_reader(model, 12, 4, site="any")
     assert model.wait_for_state(job_id, "running").site == "east"
     assert_jobs_hold_their_rate(model, first_id, job_id)
+
+
+@pytest.mark.parametrize(("read_fraction", "min_delay"), [(0.25, 0), (None, 20)])
+def test_vector_scan_reads_remotely_at_once_only_if_it_is_declared(create_pool, read_fraction, min_delay):
+    model = create_pool()
+    model.wait_for_state(first_id := submit_reader(model, 8, 4, read_fraction=0.25), "running")
+    job_id = submit_reader(model, 10, 4, command=("scan",), read_fraction=read_fraction, time_limit=40)
+    view = model.wait_for_state(job_id, "running")
+    assert min_delay <= view.started_at - view.submitted_at < min_delay + 3 and get_remote_rate(model, job_id)
+    assert not get_remote_rate(model, first_id)
+
+
+def test_declared_mounted_scan_waits_for_the_disks_of_its_site(create_pool):
+    model = create_pool()
+    model.wait_for_state(submit_reader(model, 8, 4, read_fraction=0.25), "running")
+    job_id = submit_reader(model, 4, 4, read_fraction=0.25, time_limit=40)
+    model.advance(60)
+    assert model.get_job(job_id).reason_code == "disk_time"
+
+
+@pytest.mark.parametrize("files_per_task", [None, 10])
+def test_unmeasured_job_waits_for_slow_fills_for_half_of_its_time_limit(create_model, files_per_task):
+    model = create_model({"a": 240}, sites=SITES, default_link=LinkConditions(rate=2e9))
+    model.sites["east"].disk_rate = model.sites["west"].disk_rate = 100e6
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    model.network.fill_rates["west"] = 2 * RATE
+    job_id = submit_reader(model, 12, files_per_task=files_per_task, time_limit=140)
+    model.advance(65)
+    assert job_id not in model.runs or not model.runs[job_id].has_remote_reads
+    model.wait_for_state(job_id, "completed", timeout=170)
+
+
+def test_job_beyond_the_disks_of_its_site_does_not_wait_for_local_space(create_pool):
+    model = create_pool()
+    model.wait_for_state(submit_reader(model, 2, site="east"), "running")
+    job_id = submit_reader(model, 20, 4, command=("scan",), read_fraction=0.25)
+    model.wait_for_state(job_id, "running", timeout=2)
+    assert_jobs_hold_their_rate(model, job_id)

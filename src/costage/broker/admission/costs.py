@@ -25,8 +25,6 @@ _RISE_WEIGHT, _FALL_WEIGHT = 1.5, 0.5
 """The weight, in the mean of similar jobs, of one that runs for its whole time limit."""
 _UNMEASURED_FACTOR = 4.0
 """That of a scan of a quarter of each file. A job that has just started is booked at no less, which staggers starts."""
-_MAX_SEQUENTIAL_FACTOR = 1.8
-"""With parity and seeks, sequential readers measure 1.2 to 1.5. A scan of half of each file measures 2 or more."""
 MAX_MOUNT_SPAN_RATE, _MAX_REMOTE_SPAN_RATE = 500e6, 250e6
 """What one worker's mount fetches in a second, gaps included, from its own site and over a link."""
 _MAX_HISTORY_LENGTH = 20_000
@@ -107,10 +105,6 @@ class CostModel:
         is_unknown = self.has_hard_disks(site) and not self.get_known_cost(job)
         return is_unknown or self.get_cost(job).disk_factor > SPARSE_FACTOR
 
-    def is_sequential(self, job: Job) -> bool:
-        cost = self.get_known_cost(job)
-        return bool(cost and max(cost) <= _MAX_SEQUENTIAL_FACTOR)
-
     def needs_local_reads(self, job: Job) -> bool:
         """Return whether the job is known to miss its rate over any link."""
         cost = self.get_known_cost(job)
@@ -167,6 +161,10 @@ class CostModel:
 
     def _has_starved(self, key: str) -> bool:
         return key in self._records and self._records[key].has_starved
+
+    def has_starved(self, job: Job) -> bool:
+        """Return whether an earlier run of the user's command has starved."""
+        return self._has_starved(_list_keys(job)[0])
 
     def record_starvation(self, job: Job) -> None:
         if cost := self.get_measured_cost(job):

@@ -14,7 +14,8 @@ import numpy as np
 from costage.broker.admission.calendars import Demand, Resource, describe_resource
 from costage.broker.admission.costs import CostModel
 from costage.broker.admission.estimates import StagingEstimator
-from costage.broker.admission.pool import SOURCE_WAITS, DiskPool
+from costage.broker.admission.placement import TASKS_PER_WORKER
+from costage.broker.admission.pool import MAX_LOCAL_WAIT_FRACTION, SOURCE_WAITS, DiskPool
 from costage.broker.admission.proposer import Proposer, Staging
 from costage.broker.admission.recall_gate import RecallGate
 from costage.broker.admission.space import SpacePlanner
@@ -34,8 +35,6 @@ _ADMISSION_LEAD = 4.0
 """Admission pins space, so it waits until the job is expected to start within this many staging times after staging."""
 _MAX_FILL_WAIT_FRACTION = 0.25
 """A job that could start with remote reads waits for its fills only if they take this part of its run time."""
-_MAX_LOCAL_WAIT_FRACTION = 0.5
-"""Of a job's time limit."""
 _MAX_LOCAL_FRACTION = 0.9
 """A job that needs more of its site's cache reads the rest remotely."""
 _MAX_ROUND_TRIP_FRACTION = 0.02 / 12
@@ -111,7 +110,7 @@ class Decider:
     def _rank_site(self, decision: Decision) -> tuple[float, Action, bool]:
         """Any job fits an idle site, where it runs alone, but it would miss its rate if it exceeds the disks."""
         proposal = decision.staging.proposal
-        delay = _MAX_LOCAL_WAIT_FRACTION * proposal.job.time_limit * (self.costs.compute_disk_fraction(proposal) < 1)
+        delay = MAX_LOCAL_WAIT_FRACTION * proposal.job.time_limit * (self.costs.compute_disk_fraction(proposal) < 1)
         return decision.expected_start + delay, decision.action, not proposal.is_local
 
     def _compute_start_demand(self, proposal: Proposal) -> Demand:
@@ -141,22 +140,23 @@ class Decider:
     def _decide_start(self, proposal: Proposal) -> Decision:
         """All files of `proposal` are readable."""
         job, demand, now = proposal.job, self._compute_start_demand(proposal), self.timeline.now
-        spread = proposal
-        if obstacle := self._find_start_obstacle(proposal, demand, job.time_limit):
-            if obstacle.code in SOURCE_WAITS and self.pool.can_read_remotely(job):
-                spread = self.pool.spread_readers(
-                    proposal, proposal.job_input.worker_count, self.pool.find_limits(proposal)
-                )
-                demand = self._compute_start_demand(spread)
-            if spread is proposal or self._find_start_obstacle(spread, demand, job.time_limit):
-                return self._build_wait(proposal, obstacle)
+        obstacle, is_shifted = self._find_start_obstacle(proposal, demand, job.time_limit), False
+        is_short = obstacle.code in SOURCE_WAITS if obstacle else self.costs.compute_disk_fraction(proposal) < 1
+        if is_short and self.pool.can_read_remotely(proposal.job_input):
+            limits = self.pool.find_limits(proposal)
+            spread = self.pool.spread_readers(proposal, proposal.job_input.worker_count, limits)
+            spread_demand = self._compute_start_demand(spread)
+            if spread is not proposal and not self._find_start_obstacle(spread, spread_demand, job.time_limit):
+                proposal, demand, obstacle, is_shifted = spread, spread_demand, None, True
+        if obstacle:
+            return self._build_wait(proposal, obstacle)
         reason = WaitReason(WaitCause.STARTING, f"the resources of its {job.worker_count} workers are free")
-        return Decision(Action.START, Staging(spread), reason, demand, now, now, is_shifted=spread is not proposal)
+        return Decision(Action.START, Staging(proposal), reason, demand, now, now, is_shifted=is_shifted)
 
     def _may_wait_for_local_space(self, job: Job, site: str, size: float) -> bool:
         """A job that may miss its rate over a link waits while others run, and without a timeout if it would."""
         now, space, claim = self.timeline.now, self.space, self.space.claims.get(site)
-        is_overdue = claim and now > claim.claimed_at + _MAX_LOCAL_WAIT_FRACTION * job.time_limit
+        is_overdue = claim and now > claim.claimed_at + MAX_LOCAL_WAIT_FRACTION * job.time_limit
         if space.is_idle or (is_overdue and not self.costs.needs_local_reads(job)):
             return False
         return size < _MAX_LOCAL_FRACTION * space.get_input_capacity(site) and space.cache.is_site_writable(now, site)
@@ -164,6 +164,8 @@ class Decider:
     def _has_avoidable_remote_reads(self, proposal: Proposal) -> bool:
         """A sparse reader needs all files locally, and a short job each worker's first file."""
         job_input, job, site = proposal.job_input, proposal.job, proposal.site
+        if job_input.worker_count * job.rate > self.costs.get_streaming_ceiling(job, site):
+            return False  # No space would make the site's disks fast enough.
         is_remote, is_first = proposal.sources != self.index.site_bits[site], ~job_input.is_read_later
         if (
             is_remote.any()
@@ -184,6 +186,21 @@ class Decider:
             return None
         return decision if (decision := self._decide_start(proposal)).action is Action.START else None
 
+    def _may_bypass_fills(self, job_input: JobInput) -> bool:
+        return self.pool.is_overdue(job_input) and self.pool.can_read_remotely(job_input)
+
+    def _bypass_task_fills(self, window: Proposal) -> Proposal:
+        """Return `window` with enough tasks from other sites for all workers. The fills of the others continue."""
+        job_input, is_missing = window.job_input, window.find_missing_files(self.index)
+        is_in_window, is_waiting = (job_input.sum_by_task(each) > 0 for each in (window.sources > 0, is_missing))
+        count = TASKS_PER_WORKER * window.job.worker_count - np.count_nonzero(is_in_window & ~is_waiting)
+        is_waiting &= job_input.find_covered_tasks(self.index.get_reachable(job_input.file_ids) > 0)
+        if count <= 0 or not is_waiting.any():
+            return window
+        return self.pool.bypass_fills(
+            window, is_missing & job_input.expand_tasks(is_waiting & (is_waiting.cumsum() <= count))
+        )
+
     def decide_booking(self, booking: Booking) -> Decision:
         """Decide on an admitted job without tasks. It need not wait for fills that are slow, or for a busy link."""
         proposal, now, is_stalled = booking.proposal, self.timeline.now, False
@@ -195,6 +212,13 @@ class Decider:
             max_wait = _MAX_FILL_WAIT_FRACTION * self.runtimes.predict_runtime(proposal.job)
             is_stalled = now - booking.progressed_at > 2 * (decision.ready_at - now) + _FILL_LATENCY
             is_final = decision.ready_at - now <= max_wait and not is_stalled
+            if self._may_bypass_fills(proposal.job_input):
+                remote = self.pool.bypass_fills(proposal, is_missing)
+                if (
+                    not remote.find_missing_files(self.index).any()
+                    and (start := self._decide_start(remote)).action is Action.START
+                ):
+                    return start._replace(is_shifted=True)
         return (
             decision if is_final else self._try_remote_start(proposal.job_input, proposal.site, is_stalled) or decision
         )
@@ -328,7 +352,10 @@ class Decider:
         """Return `ready` with the sources with which most tasks could run, if those are more than `width`."""
         limits = self.pool.find_limits(ready)
         new_width = min(self._get_max_width(ready), sum(limits.values()))
-        return self.pool.spread_readers(ready, new_width, limits) if new_width > width else ready
+        booking = self.table.bookings.get(ready.job.job_id)
+        # Running tasks move too, and they continue if the job narrows.
+        held_count = booking.held_worker_count if booking and booking.widths else 0
+        return self.pool.spread_readers(ready, max(new_width, held_count), limits) if new_width > width else ready
 
     def compute_full_demand(self, decision: Decision) -> Demand:
         """Return what the readable part of a decision's proposal needs with all workers that could run."""
@@ -378,10 +405,8 @@ class Decider:
         is_eligible = is_needed & ~is_unreachable & (~is_cold | may_recall | job_input.is_secondary & (not obstacle))
         get_capacity: Callable[[Resource], float] = partial(self._get_task_capacity, window, True)
         booking = self.table.bookings.get(job.job_id)
-        may_return = not self.pool.can_read_remotely(job)
-        worker_count = job.worker_count if may_return or not booking else booking.held_worker_count
-        get_free_amount = partial(self.timeline.get_free_amount, job.job_id)
-        window = self.proposer.move_reads(window, get_free_amount, worker_count, may_return)
+        if not (booking and booking.started_at is not None and self.pool.can_read_remotely(job_input)):
+            window = self.proposer.move_reads(window, partial(self.timeline.get_free_amount, job.job_id))
         # A task that may be running stays in the window.
         is_running = booking and booking.widths and booking.held_worker_count
         window = self.proposer.trim_window(
@@ -392,11 +417,13 @@ class Decider:
             get_capacity = partial(self._get_task_capacity, window, False)
             allowances = self._list_last_allowances(job_input, window.site, urgency)
             staging = self.proposer.extend_window(now, window, is_eligible, get_capacity, *allowances)
+        if staging.proposal.uses and self._may_bypass_fills(job_input):
+            staging = staging._replace(proposal=self._bypass_task_fills(staging.proposal))
         is_missing = is_needed & (staging.proposal.find_missing_files(index) | (staging.proposal.sources == 0))
         ready = self.proposer.select_tasks(staging.proposal, ~is_missing)
         width, reason = self._find_width(ready)
         is_shifted = False
-        if reason and reason.code in SOURCE_WAITS and self.pool.can_read_remotely(job):
+        if reason and reason.code in SOURCE_WAITS and self.pool.can_read_remotely(job_input):
             spread = self._spread_tasks(ready, width)
             if is_shifted := spread is not ready and (result := self._find_width(spread))[0] > width:
                 sources = np.where(spread.sources, spread.sources, staging.proposal.sources)

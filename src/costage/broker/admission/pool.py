@@ -10,16 +10,22 @@ import numpy as np
 
 from costage.broker.admission.calendars import TOLERANCE, Demand, Resource, describe_resource
 from costage.broker.admission.costs import CostModel
+from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline, get_start_duration
-from costage.broker.cache.replica_index import ReplicaColumns
+from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import BookingTable, Proposal, build_proposal
+from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import WaitCause, WaitReason
 from costage.model.jobs import Job, JobKind, NoticeKind
 from costage.model.units import format_rate
 
 DISK_WAITS = (WaitCause.BANDWIDTH, WaitCause.DISK_TIME, WaitCause.SCAN_RATE)
 SOURCE_WAITS = (*DISK_WAITS, WaitCause.LINK)
+MAX_LOCAL_WAIT_FRACTION = 0.5
+"""The part of its time limit for which a job that may miss its rate over a link waits for its own site."""
+_MAX_STREAM_FACTOR = 1.8
+"""With parity and seeks, sequential readers measure 1.2 to 1.5. A scan of half of each file measures 2 or more."""
 _ROUND_TRIP_CODE = "round_trips"
 _PROBE_TIME, _PROBE_STEP_COUNT = 2.0, 2
 """A job takes a quarter of an idle link, and twice as much after each interval, in which servers report a backlog."""
@@ -37,6 +43,7 @@ class DiskPool:
     context: BrokerContext
     index: ReplicaColumns
     table: BookingTable
+    space: SpacePlanner
     costs: CostModel
     timeline: Timeline
 
@@ -44,14 +51,45 @@ class DiskPool:
         booking = self.table.bookings.get(job.job_id)
         return None if not booking or booking.started_at is None else self.timeline.now - booking.started_at
 
-    def can_read_remotely(self, job: Job) -> bool:
-        """Return whether the job is known to hold its rate over a link, because read-ahead hides the round trips."""
+    def record_wait(self, job_input: JobInput, reason: WaitReason | None, width: int) -> None:
+        """Add up for how long the job's workers lack disk time, or local copies of files that other sites have."""
+        is_waiting: object = reason and reason.code in SOURCE_WAITS
+        if reason and reason.code is WaitCause.STAGING:
+            is_waiting = self.index.get_reachable(job_input.file_ids[self.table.find_needed_files(job_input)]).all()
+        now = self.timeline.now
+        duration, recorded_at = self.table.source_waits.get(job_input, (0.0, now))
+        if is_waiting:
+            duration += (now - recorded_at) * (1 - width / (job_input.job.worker_count or 1))
+        self.table.source_waits[job_input] = duration, now
+
+    def is_overdue(self, job_input: JobInput) -> bool:
+        duration, _ = self.table.source_waits.get(job_input, (0.0, 0.0))
+        return duration > MAX_LOCAL_WAIT_FRACTION * job_input.job.time_limit
+
+    def can_read_remotely(self, job_input: JobInput) -> bool:
+        """Return whether read-ahead is known to hide a link's round trips, or the job has waited long enough to try."""
+        job, costs = job_input.job, self.costs
         status = self.context.state.job_statuses.get(job.job_id)
         has_missed_rate = status and any(
             notice.kind in (NoticeKind.TASK_REVOKED, NoticeKind.RATE_REDUCED) or notice.reason_code == _ROUND_TRIP_CODE
             for notice in status.notices
         )
-        return job.spec.kind is JobKind.COMPUTE and self.costs.is_sequential(job) and not has_missed_rate
+        if job.spec.kind is not JobKind.COMPUTE or has_missed_rate:
+            return False
+        cost = costs.get_known_cost(job)
+        if cost and cost.link_factor > _MAX_STREAM_FACTOR:  # A mounted scan would move its whole span.
+            return False
+        # An undeclared job that seeks may read at random, with a round trip for each read.
+        is_predictable = cost and (cost.disk_factor <= _MAX_STREAM_FACTOR or job.spec.read_fraction)
+        return bool(is_predictable) or (self.is_overdue(job_input) and not costs.has_starved(job))
+
+    def bypass_fills(self, proposal: Proposal, is_missing: Booleans) -> Proposal:
+        """Give the missing files any source that has them, first the one at which most workers could read."""
+        sources, reachable = proposal.sources.copy(), self.index.get_reachable(proposal.job_input.file_ids)
+        limits = self.find_limits(proposal)
+        for source in sorted(limits, key=limits.__getitem__):
+            sources[is_missing & (reachable & self.index.site_bits[source] > 0)] = self.index.site_bits[source]
+        return build_proposal(self.index, proposal.job_input, proposal.site, sources)
 
     def get_probed_rate(self, job: Job, link: Resource) -> float:
         """A link shows congestion only under load, so the readers that a job can do without enter it in steps."""
@@ -104,10 +142,12 @@ class DiskPool:
             )
 
         holders = self.index.get_reachable(proposal.job_input.file_ids[proposal.sources > 0])
+        # A reader pins its replica, so it does not move to a site where a job waits for space.
+        targets = (each for each in self.index.list_sites(holders) if each == site or each not in self.space.claims)
         counts = range(1, job.worker_count + 1)
         return {
             source: bisect.bisect_left(counts, True, key=functools.partial(is_excessive, source))
-            for source in dict.fromkeys([*proposal.uses, *self.index.list_sites(holders)])
+            for source in dict.fromkeys([*proposal.uses, *targets])
         }
 
     def move_readers(self, proposal: Proposal, source: str, target: str, fraction: float) -> Proposal:
@@ -128,8 +168,9 @@ class DiskPool:
         return build_proposal(self.index, job_input, proposal.site, sources)
 
     def spread_readers(self, proposal: Proposal, worker_count: int, limits: Mapping[str, int]) -> Proposal:
-        """Move the readers that exceed the limits of sites with hard disks, as far as other sites' limits allow."""
-        for source in filter(self.costs.has_hard_disks, list(proposal.uses)):
+        """Move the readers that exceed the limit of their source, as far as the limits of other sites allow."""
+        # Only hard disks show whether a local job reads sequentially.
+        for source in [each for each in proposal.uses if each != proposal.site or self.costs.has_hard_disks(each)]:
             for target in sorted(limits.keys() - {source}, key=lambda key: (key != proposal.site, -limits[key], key)):
                 loads = proposal.compute_loads(worker_count)
                 if (excess := loads.get(source, 0) - limits[source]) <= TOLERANCE:

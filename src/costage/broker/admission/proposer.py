@@ -88,10 +88,8 @@ class Proposer:
                     return Staging(proposal, allowance)
         return None
 
-    def move_reads(
-        self, window: Proposal, get_capacity: Callable[[Resource], float], worker_count: int, may_return: bool
-    ) -> Proposal:
-        """Move a task job's files behind an overloaded link to any copy, and with `may_return` all to local ones."""
+    def move_reads(self, window: Proposal, get_capacity: Callable[[Resource], float]) -> Proposal:
+        """Move a task job's remote files to local copies, and those behind an overloaded link to any other copy."""
         index, job, job_input, site = self._index, window.job, window.job_input, window.site
         if window.is_local:
             return window
@@ -102,9 +100,8 @@ class Proposer:
             return reader_count <= self._count_readers(job, site, get_capacity, source)
 
         for source in sorted(window.uses.keys() - {site}):
-            reader_count = min(window.uses[source].reader_count, worker_count)
-            is_overloaded = reader_count > self._count_readers(job, site, get_capacity, source)
-            for target in [site, *index.list_sites(reachable)] if is_overloaded else [site] * may_return:
+            is_overloaded = not can_serve(source, sources == index.site_bits[source])
+            for target in [site, *(index.list_sites(reachable) if is_overloaded else ())]:
                 bit = index.site_bits[target]
                 is_moved = (sources == index.site_bits[source]) & (reachable & bit > 0)
                 if target != source and can_serve(target, is_moved | (sources == bit)):

@@ -320,6 +320,7 @@ class PlanningRound:
         proposal, timeline, code = decision.staging.proposal, self.timeline, decision.reason and decision.reason.code
         job_input, job = proposal.job_input, proposal.job
         assessment = self._lifecycle.assessments[job.job_id] = self._assess_decision(decision)
+        self.decider.pool.record_wait(job_input, decision.reason, decision.width)
         self.decider.estimator.add_job(proposal, is_needed, is_admitted=bool(booking))
         if cold_size := int(job_input.sizes[is_needed & self._index.find_cold_files(job_input.file_ids)].sum()):
             self._promised_sizes[job.user] += cold_size * (code is not WaitCause.SITE_UNREACHABLE)

@@ -67,7 +67,12 @@ class ReaderShifter:
             if shortages and booking.job.job_id != job.job_id and self._is_reading(booking):
                 held = pool.timeline.used_intervals[booking.job.job_id].demand
                 released = {key: amount for key, amount in shortages.items() if key in held}
-                if released and pool.can_read_remotely(booking.job) and self._spread_booking(booking, released):
+                if (
+                    released
+                    and pool.costs.get_known_cost(booking.job)
+                    and pool.can_read_remotely(booking.proposal.job_input)
+                    and self._spread_booking(booking, released)
+                ):
                     shortages, is_shifted = self._find_shortages(job, demand), True
         return is_shifted
 
@@ -76,7 +81,7 @@ class ReaderShifter:
         pool, job = self.pool, booking.job
         if not (self._is_reading(booking) and pool.costs.get_known_cost(job)):
             return
-        if self._has_overbooked_link(booking) and pool.can_read_remotely(job):
+        if self._has_overbooked_link(booking) and pool.can_read_remotely(booking.proposal.job_input):
             self._spread_booking(booking, {})
             if self._has_overbooked_link(booking):  # The reserve for a host's failure takes the rest.
                 limits = pool.find_limits(booking.proposal) | {booking.plan.site: job.worker_count}
@@ -86,7 +91,7 @@ class ReaderShifter:
             return
         demand = pool.timeline.used_intervals[job.job_id].demand
         is_short = self._find_shortages(job, demand) or pool.costs.compute_disk_fraction(booking.proposal) < 1
-        if is_short and not (pool.can_read_remotely(job) and self._spread_booking(booking, {})):
+        if is_short and not (pool.can_read_remotely(booking.proposal.job_input) and self._spread_booking(booking, {})):
             self.release_disks(job, demand)
 
     def return_booking(self, booking: Booking) -> None:
@@ -94,11 +99,13 @@ class ReaderShifter:
         pool, job, proposal = self.pool, booking.job, booking.proposal
         if proposal.is_local or not self._is_reading(booking):
             return
-        can_read_remotely = pool.can_read_remotely(job)
+        can_read_remotely = pool.can_read_remotely(booking.proposal.job_input)
         if can_read_remotely and pool.timeline.now < booking.shifted_at + _REMOTE_HOLD_TIME:
             return
         for source in sorted(proposal.uses.keys() - {proposal.site}):
             proposal = pool.move_readers(proposal, source, proposal.site, 1)
-        if proposal is not booking.proposal and not can_read_remotely:
+        if proposal is booking.proposal or pool.costs.compute_disk_fraction(proposal) < 1:
+            return
+        if not can_read_remotely:
             self.release_disks(job, self.booker.compute_running_demand(booking, proposal))
         self._shift_booking(booking, proposal)

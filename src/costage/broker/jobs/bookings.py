@@ -6,6 +6,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -146,6 +147,8 @@ class BookingTable:
         self.bookings: dict[int, Booking] = {}
         self._next_order = 1 + max((plan.admission_order for plan in context.state.job_plans.values()), default=0)
         self._unpinned_ids: list[Integers] = []
+        self.source_waits: WeakKeyDictionary[JobInput, tuple[float, float]] = WeakKeyDictionary()
+        """For how long a job has waited for the disks or the fills of its sources, and when that was last added up."""
 
     def load_plans(self, isolate_job: Callable[[int], AbstractContextManager[None]]) -> None:
         """Load the plans of the previous leader. Must succeed before any eviction, since it restores the pins."""
