@@ -11,6 +11,7 @@ import psutil
 
 import costage
 from costage.blockserver.disk.store import parse_piece_name
+from costage.client.write import upload
 from costage.store.etcd import connect_etcd
 from costage.store.log import load_image, read_image, read_log_status
 from costage.testbed import wait_until
@@ -117,6 +118,11 @@ def load_state(config):
 
 def find_leader_site(testbed, site="east"):
     return wait_until(lambda: get_log_status(testbed, site).leader.broker).removeprefix("broker-")
+
+
+def disable_inline_commits():
+    """Make this process reserve an upload for each save, as it does for a large one or after a declined commit."""
+    upload.MAX_INLINE_SIZE = -1
 
 
 def count_sites_by_content(testbed):

@@ -15,7 +15,7 @@ BATCH_SIZE = 3
 SITE_CUSTOMIZATION = """
 import itertools, os, signal, sys
 if "costage.worker" in sys.orig_argv:
-    from costage.client.write import output
+    from costage.client.write import batches, output, upload
     from costage.worker import task_runner
     from costage.worker.directory import ledger, publishing_workspace
     steps, kill_step = itertools.count(), None
@@ -36,6 +36,12 @@ if "costage.worker" in sys.orig_argv:
         if task._index != 1 or task._job.attempt:
             return function(task)
         kill_step = int(task._environment["KILL_STEP"])
+        if "IS_INLINE" in task._environment:
+            batches.MAX_BATCH_COUNT = 1  # FinishTask carries one output, and two batches stage the others.
+            add_steps(batches, "_load_commits")
+            add_steps(batches, "_send_batch")
+        else:
+            batches.MAX_INLINE_SIZE = upload.MAX_INLINE_SIZE = -1
         take_step()
         function(task)
         take_step()
@@ -77,13 +83,13 @@ def dataset(testbed):
     testbed.archive_files(ArchiveFile(f"/data/{index}", 1000) for index in range(2))
 
 
-def check_job(directory, step, has_output):
+def check_job(directory, step, has_output, is_inline):
     """Return whether the supervisor was killed before the broker knew of the task's success."""
     directory.mkdir()
     for name in ("rows", "removed"):
         (directory / name).write_text("old\n")
     options = {"files_per_task": 1, "workers": 2, "rate": "1MB/s", "output": ["h", "out"] if has_output else ()}
-    environment = {"PATH": "/usr/bin:/bin", "KILL_STEP": str(step)}
+    environment = {"PATH": "/usr/bin:/bin", "KILL_STEP": str(step)} | ({"IS_INLINE": "1"} if is_inline else {})
     job = costage.Client().submit(
         "/data", ["sh", "-ec", SCRIPT], directory=directory, environment=environment, **options
     )
@@ -110,13 +116,16 @@ def check_job(directory, step, has_output):
     return status.attempt > 0
 
 
-@pytest.mark.parametrize(("has_output", "min_step_count"), [(False, 10), (True, 4)], ids=["returned", "output"])
-def test_kill_at_any_step_of_a_commit_loses_doubles_and_mixes_no_file(testbed, tmp_path, has_output, min_step_count):
+@pytest.mark.parametrize(("kind", "min_step_count"), [("returned", 10), ("output", 4), ("inline", 6)])
+def test_kill_at_any_step_of_a_commit_loses_doubles_and_mixes_no_file(testbed, tmp_path, kind, min_step_count):
+    def check_step(step):
+        return check_job(tmp_path / str(step), step, kind != "returned", kind == "inline")
+
     def count_steps():
         with ThreadPoolExecutor(BATCH_SIZE) as executor:
             for start in itertools.count(0, BATCH_SIZE):
                 steps = range(start, start + BATCH_SIZE)
-                if not any(list(executor.map(lambda step: check_job(tmp_path / str(step), step, has_output), steps))):
+                if not any(list(executor.map(check_step, steps))):
                     return start
 
     assert testbed.start_function("east", count_steps).wait_for_result(280) >= min_step_count

@@ -7,9 +7,11 @@ import pytest
 
 import costage
 from costage.client.session import Session
-from costage.protocol.upload_api import CommitUpload
+from costage.client.write.batches import upload_small_files
+from costage.client.write.output import upload_file
+from costage.protocol.upload_api import MAX_INLINE_SIZE, CommitUpload
 from costage.testbed import Server, Site, Topology, wait_until
-from tests.output_load import count_sites_by_content
+from tests.output_load import count_sites_by_content, disable_inline_commits
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +34,7 @@ def save_and_lose_pieces(path, size, directories):
                 piece.unlink()
         return call(session, request, **options)
 
+    disable_inline_commits()
     Session.call, earlier_pieces = remove_pieces_and_call, set(list_pieces())
     with costage.open(path, "wb") as file:
         file.write(os.urandom(size))
@@ -57,3 +60,57 @@ def test_refused_small_save_leaves_no_pieces(testbed):
     content_count = len(count_sites_by_content(testbed))
     testbed.run_function("east", lose_race)
     wait_until(lambda: len(count_sites_by_content(testbed)) == content_count + 1)
+
+
+def list_new_pieces(testbed, site, earlier_pieces=()):
+    directories = [Path(each.data_directory, "pieces") for each in testbed.config.servers if each.site == site]
+    return {piece for directory in directories for piece in directory.iterdir()}.difference(earlier_pieces)
+
+
+def test_small_save_and_batch_need_no_reservation(testbed, tmp_path):
+    def list_requests():
+        def record_request(session, request, **options):
+            names.append(type(request).__name__)
+            return call(session, request, **options)
+
+        call, Session.call, names = Session.call, record_request, []
+        upload_file(Session(), tmp_path / "5000", "/outputs/demo/inline/single")
+        files = {f"/outputs/demo/inline/{size}": tmp_path / str(size) for size in sizes}
+        assert upload_small_files(Session(), files, overwrite=False).keys() == set(list(files)[:-1])
+        Session.call = call
+        for path, local_path in list(files.items())[:-1]:
+            assert costage.open(path).read() == local_path.read_bytes()
+            assert len(costage.Client().stat(path).sites) == 2
+        return names
+
+    sizes = 0, 1, 5000, 600_000, MAX_INLINE_SIZE, MAX_INLINE_SIZE + 1
+    for size in sizes:
+        (tmp_path / str(size)).write_bytes(os.urandom(size))
+    assert testbed.run_function("east", list_requests) == ["CommitUpload", "CommitUploads"]
+
+
+def test_small_save_is_written_again_if_a_replica_disappears_while_the_other_site_is_paused(testbed):
+    def save_output():
+        with costage.open(path, "wb") as file:
+            file.write(b"content")
+        return costage.Client().stat(path).content_id
+
+    path, earlier_pieces = "/outputs/demo/paused", list_new_pieces(testbed, "east")
+    names = [server.name for server in testbed.config.servers if server.site == "west"]
+    for name in names:
+        testbed.faults.pause_process(name)
+    try:
+        call = testbed.start_function("east", save_output)
+        wait_until(lambda: len(list_new_pieces(testbed, "east", earlier_pieces)) == 2)
+        for piece in (erased_pieces := list_new_pieces(testbed, "east", earlier_pieces)):
+            piece.unlink()
+        # The reserved upload follows the agent's timeout.
+        wait_until(lambda: list_new_pieces(testbed, "east", earlier_pieces), 60)
+    finally:
+        for name in names:
+            testbed.faults.resume_process(name)
+    content_id = call.wait_for_result(60)
+    assert count_sites_by_content(testbed)[content_id] == 2
+    erased_id = int(min(erased_pieces).name[:16], 16)
+    assert erased_id != content_id
+    wait_until(lambda: erased_id not in count_sites_by_content(testbed), 60)

@@ -61,6 +61,7 @@ def save_with_lost_replies(paths):
                 raise UnavailableError("the reply was dropped")
         return reply
 
+    output_load.disable_inline_commits()
     Session.call = call_and_drop_first_reply
     save_outputs(paths)
     Session.call = call

@@ -16,6 +16,7 @@ import costage
 from costage.client.session import Session
 from costage.protocol.upload_api import CommitUpload, OpenUpload
 from tests.cluster.test_mount_sharing import read_version, save_output
+from tests.output_load import disable_inline_commits
 
 
 def interrupt_request(request_type, handle_signal, *, is_after_reply=False):
@@ -30,6 +31,8 @@ def interrupt_request(request_type, handle_signal, *, is_after_reply=False):
         return reply if is_after_reply else original_call(session, request, **options)
 
     original_call, requests = Session.call, []
+    if request_type is OpenUpload:
+        disable_inline_commits()
     signal.signal(signal.SIGTERM, lambda *_: handle_signal())
     return patch.object(Session, "call", call)
 

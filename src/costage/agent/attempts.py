@@ -33,7 +33,7 @@ class AttemptGate:
             return await self._handle_local_request(identity, request)
         if isinstance(request, FinishTask):
             await self.check_attempt(identity)
-            self._require_task_success(identity.job_id or 0, request.task_index)
+            self.require_task_success(identity.job_id or 0, request.task_index)
         reply = await self._handler(identity, request)
         if isinstance(reply, JobView) and reply.state.is_final:
             await self._wait_for_end(reply)
@@ -41,7 +41,7 @@ class AttemptGate:
             await self._synchronize_state()
         return reply
 
-    def _require_task_success(self, job_id: int, task_index: int) -> None:
+    def require_task_success(self, job_id: int, task_index: int) -> None:
         if failure := self._runner.tracker.find_task_failure(job_id, task_index):
             raise ConflictError(f"task {task_index} of job {job_id} may have skipped input: {failure}")
 

@@ -20,6 +20,7 @@ from costage.agent.monitoring.routes import Monitor
 from costage.agent.monitoring.telemetry import SiteMeter
 from costage.agent.readers import ReservationReaders
 from costage.agent.reporter import Reporter
+from costage.agent.small_outputs import SmallOutputWriter
 from costage.agent.storage.deputies import MultiSiteReconciler
 from costage.agent.storage.driver import StorageDriver
 from costage.agent.uploads import UploadIssuer
@@ -27,6 +28,7 @@ from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState
+from costage.model.records import Output
 from costage.protocol import admin_api, job_api, stage_api, tape_api, upload_api, user_api
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.conditions import Revision
@@ -95,9 +97,10 @@ class AgentService:
             self._leases,
         )
         uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
+        self._small_outputs = SmallOutputWriter(config, follower, self._output_pool, self._get_revision)
         self._readers = ReservationReaders(state, Path(process.data_directory, "readers"))
         self._job_requests = SiteJobRequests(self._jobs, follower, self._readers)
-        gate = AttemptGate(follower, self._jobs, self._handle_request)
+        gate = self._gate = AttemptGate(follower, self._jobs, self._handle_request)
         self._meter = SiteMeter(
             config, process, self._reconciler, self._jobs.job_rates, lambda: self._follower.is_etcd_reachable
         )
@@ -122,7 +125,9 @@ class AgentService:
             user_api.ListLeases: self._leases.list_leases,
             user_api.ReportCorruption: self._storage.report_corruption,
             upload_api.CheckOutputName: uploads.check_name,
-            upload_api.CommitUpload: functools.partial(uploads.commit_upload, forward=self._forward_request),
+            upload_api.CommitUpload: self._commit_upload,
+            upload_api.CommitUploads: self._commit_batch,
+            upload_api.FinishTask: self._commit_batch,
             upload_api.OpenUpload: functools.partial(uploads.open_upload, forward=self._forward_request),
         }
         self._server = RpcServer(security_directory, self._handlers, gate.handle_request, self._get_revision)
@@ -136,6 +141,17 @@ class AgentService:
 
     async def _fetch_revision(self, identity: Identity, request: GetRevision) -> Revision:
         return self._get_revision() or await self._forward_request(request)
+
+    async def _commit_upload(self, identity: Identity, request: upload_api.CommitUpload) -> Output:
+        if request.replicas:
+            return await self._uploads.commit_upload(identity, request, self._forward_request)
+        return await self._forward_request(*await self._small_outputs.write_outputs(identity, [request]))
+
+    async def _commit_batch(self, identity: Identity, request: upload_api.CommitBatch[ReplyT]) -> ReplyT:
+        commits = await self._small_outputs.write_outputs(identity, request.commits)
+        if isinstance(request, upload_api.FinishTask):  # A failure may have been reported during the writes.
+            self._gate.require_task_success(identity.job_id or 0, request.task_index)
+        return await self._forward_request(replace(request, commits=commits))
 
     async def _get_job(self, identity: Identity, request: job_api.GetJob) -> job_api.JobView:
         """A caller that learns of the end of its staging expects `stat`, which this agent answers, to show the copy."""
@@ -169,6 +185,7 @@ class AgentService:
                     self._reporter,
                     self._meter,
                     self._uploads,
+                    self._small_outputs,
                     self._leases,
                 ):
                     tasks.create_task(component.run_forever())
@@ -188,6 +205,7 @@ class AgentService:
     def _handle_broker_reply(self, sent_at: float, reply: AgentReply) -> None:
         self._reconciler.handle_broker_reply(sent_at, reply)
         self._jobs.handle_broker_reply()
+        self._small_outputs.full_sites = reply.full_sites
 
     def _build_report(self) -> AgentReport:
         return replace(

@@ -92,7 +92,7 @@ class UploadIssuer:
         grants = self._authority.issue_write_grants(identity.user, reservation.content_id, spec.size, layouts)
         claims = Claims(identity.user, time.time() + CAPABILITY_LIFETIME, RequestClass.RESERVED_WRITE, identity.job_id)
         location = FileLocation(reservation.content_id, spec.size, grants, reservation.replicas)
-        manifest = _encode_manifest(identity, spec, request.checksum, request.is_complete)
+        manifest = encode_manifest(identity, spec, request.checksum, request.is_complete)
         return UploadTicket(location, reservation.cluster_map, self._authority.issue_capability(claims), manifest)
 
     async def commit_upload(
@@ -144,7 +144,7 @@ class UploadIssuer:
             await cancel_tasks(queries)
 
 
-def _encode_manifest(identity: Identity, spec: UploadSpec, checksum: str, is_complete: bool) -> bytes:
+def encode_manifest(identity: Identity, spec: UploadSpec, checksum: str, is_complete: bool) -> bytes:
     fields = normalize_path(spec.path), spec.size, checksum, is_complete, time.time(), identity.user, spec.upload_id
     job_fields = identity.job_id, identity.attempt, spec.task_index, spec.is_staged
     return UploadManifest(*fields, *job_fields).encode()

@@ -10,6 +10,7 @@ import msgspec
 
 from costage.blockserver.copier import Copier
 from costage.blockserver.disk.driver import Disk
+from costage.blockserver.disk.group_commit import GroupCommitter
 from costage.blockserver.disk.log_archive import ArchiveStore
 from costage.blockserver.network.dispatcher import MIN_SEND_SIZE, Dispatcher
 from costage.blockserver.network.scheduler import RESERVED_FACTOR
@@ -43,6 +44,7 @@ class Manager:
         self._dispatcher = dispatcher
         self._site_share = site_share
         self._copier = copier
+        self._committer = GroupCommitter(disk)
         self._observations = ChangeTracker(secrets.randbits(63), time.monotonic())
         self._deletion_lock = asyncio.Lock()
 
@@ -67,6 +69,8 @@ class Manager:
                 keys = await self._disk.run(self._store.inventory.list_keys, after_key, MAX_PIECES_PER_REQUEST)
                 await self._record_observation(keys)
                 return await self._disk.run(self._list_inventory, keys)
+            case block_admin.WritePieces(pieces=small_pieces):
+                return await self._committer.write_pieces(small_pieces)
             case block_admin.DescribePieces(keys):
                 revision = await self._record_observation(keys)
                 described = await self._disk.run(lambda: list(filter(None, map(self._store.describe_piece, keys))))

@@ -27,6 +27,7 @@ from costage.broker.storage.replicas import ReplicaTracker
 from costage.broker.storage.restriping import RestripeManager
 from costage.broker.storage.servers import ServerMonitor
 from costage.broker.storage.sharing import OutputSharing
+from costage.broker.storage.small_outputs import list_full_sites
 from costage.broker.storage.uploads import UploadManager
 from costage.broker.tape.catalog_changes import CatalogChanges
 from costage.broker.tape.failures import RecallFailures
@@ -188,9 +189,9 @@ class BrokerCore:
             for server in other.servers
             if server.observed_rate
         }
-        state = self.context.state
-        archived_sequence = self.context.get_archived_sequence()
-        return AgentReply(state.epoch, state.sequence, probe_servers, deputy_sites, observed_rates, archived_sequence)
+        state, archived_sequence = self.context.state, self.context.get_archived_sequence()
+        reply = AgentReply(state.epoch, state.sequence, probe_servers, deputy_sites, observed_rates, archived_sequence)
+        return replace(reply, full_sites=list_full_sites(self.context))
 
     def _set_user_policy(self, now: float, identity: Identity, request: SetUserPolicy) -> None:
         identity.require_admin()

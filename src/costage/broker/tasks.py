@@ -61,11 +61,13 @@ class TaskOutputs:
         if index not in range(count_tasks(job)):
             raise UsageError(f"invalid task index {index}: job {job.job_id} has {count_tasks(job)} tasks")
         if subtract_task_set(encode_task_set([index]), get_unfinished_tasks(job, status)):
-            if context.state.uploads.keys().isdisjoint(request.content_ids):
+            if not request.commits and context.state.uploads.keys().isdisjoint(request.content_ids):
                 return  # A repetition of the request that finished the task.
             raise ConflictError(f"task {index} of job {job.job_id} has already finished")
         directory = f"{get_job_output_directory(job.user, job.job_id)}/{index}"
         outputs = [self._uploads.get_staged_output(identity, content_id) for content_id in request.content_ids]
+        inline_outputs, replicas = self._uploads.check_task_commits(now, identity, request.commits)
+        outputs += inline_outputs
         paths = sorted({output.path for output in outputs if output.path.startswith(f"{directory}/")})
         if len(paths) < len(outputs):
             raise UsageError(f"the outputs of task {index} need distinct paths below {directory}")
@@ -80,6 +82,8 @@ class TaskOutputs:
                 self._names.check_task_overwrite(identity, index, output)
         for output in replaced:
             self._names.move_aside(now, output, job.job_id)
+        for replica in replicas:
+            context.apply(replica)
         for output in outputs_by_path.values():
             self._uploads.publish_output(output)
         context.apply(add_finished_tasks(status, [index]))

@@ -12,8 +12,10 @@ import click
 
 from costage.cli._copies import run_copies
 from costage.cli._files import complete_any_path
+from costage.cli._output import show_progress
 from costage.client.client import Client
 from costage.client.copying import COPY_BUFFER_SIZE, has_saved_digest, mark_unsaved_copies, plan_upload
+from costage.client.write.batches import upload_small_files
 from costage.client.write.output import upload_file
 from costage.model.errors import PathExistsError
 from costage.protocol.unfinished_outputs import mark_output
@@ -67,9 +69,18 @@ def command(sources: tuple[Path, ...], path: str, recursive: bool, overwrite: bo
                 output.abort()
         return
     copies = plan_upload(client, sources, path, recursive=recursive, overwrite=overwrite)
+    files = {copy.entry.path: copy.local_path for copy in copies}
+    total_size = sum(copy.entry.size for copy in copies)
     try:
+        with show_progress() as update_progress:
+            saved_paths = upload_small_files(
+                client.session,
+                files if len(files) > 1 else {},
+                overwrite=overwrite,
+                on_progress=lambda count, size: update_progress(f"{count}/{len(copies)} files", size, total_size),
+            )
         run_copies(
-            copies,
+            [copy for copy in copies if copy.entry.path not in saved_paths],
             lambda copy, on_progress: upload_file(
                 client.session, copy.local_path, copy.entry.path, overwrite=overwrite, on_progress=on_progress
             ),

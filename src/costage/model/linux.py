@@ -11,6 +11,7 @@ _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434
 """The same on all architectures. glibc wraps them only since 2.36."""
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
+_SYNC_FILE_RANGE_WRITE = 2
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 _FALLOC_FL_KEEP_SIZE = 1
 _MADV_POPULATE_READ, _MADV_POPULATE_WRITE = 22, 23
@@ -82,6 +83,11 @@ def write_back_range(descriptor: int, offset: int, length: int) -> None:
     """Write a range's dirty pages and wait for them. Unlike fsync, this makes nothing durable."""
     arguments = ctypes.c_int64(offset), ctypes.c_int64(length), _SYNC_FILE_RANGE_WRITE_AND_WAIT
     call_libc("sync_file_range", descriptor, *arguments)
+
+
+def start_writeback(descriptor: int) -> None:
+    """Queue the writes of a file's dirty pages, without waiting for them."""
+    call_libc("sync_file_range", descriptor, ctypes.c_int64(0), ctypes.c_int64(0), _SYNC_FILE_RANGE_WRITE)
 
 
 def populate_page_cache(descriptor: int, offset: int, length: int) -> None:

@@ -82,6 +82,15 @@ class PieceInfo(msgspec.Struct, frozen=True, array_like=True):
     """The server's, in the reply to `DescribePieces`."""
 
 
+class SmallPiece(msgspec.Struct, frozen=True, array_like=True):
+    """Also the stored format of a server's write-ahead log."""
+
+    key: PieceKey
+    record: bytes
+    blocks: list[tuple[int, bytes, bytes]]
+    """The number, data and tags of each."""
+
+
 class InventoryPage(msgspec.Struct, frozen=True):
     inventory_id: str
     pieces: list[PieceInfo]
@@ -121,6 +130,12 @@ class GetStatus(_Request, frozen=True):
 
 class ListInventory(_Request, frozen=True):
     after_key: PieceKey | None = None
+
+
+class WritePieces(_Request, frozen=True):
+    """Store new pieces with one sync. The reply tells for each whether it is durable."""
+
+    pieces: Annotated[list[SmallPiece], msgspec.Meta(max_length=MAX_PIECES_PER_REQUEST)]
 
 
 class DescribePieces(_Request, frozen=True):
@@ -196,6 +211,7 @@ class FetchPiece(_Request, frozen=True):
 ManagementRequest = (
     GetStatus
     | ListInventory
+    | WritePieces
     | DescribePieces
     | DeletePieces
     | DeleteBlocks

@@ -90,6 +90,8 @@ class AgentReply(msgspec.Struct, frozen=True):
     """The rates of the other sites' slow servers."""
     archived_sequence: int = 0
     """The latest delta that the log archive has at two sites."""
+    full_sites: tuple[str, ...] = ()
+    """The sites without space for further small outputs."""
 
 
 class AgentReport(ChangeRequest[AgentReply], frozen=True):

@@ -1,15 +1,25 @@
 """Requests that save an output."""
 
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
 
+from costage.model.errors import UsageError
 from costage.model.records import Capability, ClusterMap, FileLocation, OpenWriters, Output, ReplicaLocation
-from costage.protocol.rpc_base import ChangeRequest, ConditionalRequest, Request
+from costage.protocol.rpc_base import ChangeRequest, ConditionalRequest, ReplyT, Request
 from costage.protocol.user_api import get_output_subject
+from costage.protocol.write_receipts import WriteReceipt
 
 MAX_TASK_OUTPUT_COUNT = 50_000
 """Bounds the time for which one task's publication blocks the broker to about a second."""
+MAX_INLINE_SIZE = 1 << 20
+"""An output of up to this size travels with its commit, and the agent writes its replicas."""
+MAX_BATCH_SIZE = 2 << 20
+MAX_BATCH_COUNT = 100
+"""The most inline outputs in one request. They block the agent and the broker for about 30 ms each."""
+INLINE_TIMEOUT = 6.0
+"""After this time a client stops sending inline data, and reserves an upload unless the commit has succeeded."""
 
 
 class CheckOutputName(Request[bool], frozen=True):
@@ -96,21 +106,47 @@ class CommitUpload(ChangeRequest[Output], frozen=True):
     checksum: str
     is_complete: bool
     replicas: tuple[ReplicaLocation, ...]
-    """The replicas that are sealed and fsynced."""
+    """The replicas that are sealed and fsynced. An inline commit has none, and has no reservation."""
     open_writers: OpenWriters | None = None
     lacking_servers: tuple[str, ...] = ()
     silent_servers: tuple[str, ...] = ()
     """The forwarding agent sets both: the servers that lack a block of their piece now, and those that did not say."""
+    data: bytes | None = None
+    write_receipt: WriteReceipt | None = None
+    """The agent replaces `data` by this. An inline commit without it raises UploadExpiredError, unless it is a copy."""
 
     def list_subjects(self) -> list[str]:
         return [get_output_subject(self.spec.path), _get_upload_subject(self.spec.upload_id)]
 
     def needs_receipt(self) -> bool:
-        return not self.spec.is_staged
+        return not (self.spec.is_staged and self.replicas)
 
 
-class FinishTask(ChangeRequest[None], frozen=True):
-    """Publish the staged outputs with `content_ids` and mark the task finished, if the token's attempt is running."""
+def check_inline_size(commits: Sequence[CommitUpload]) -> None:
+    sizes = [len(commit.data or b"") for commit in commits]
+    if max(sizes, default=0) > MAX_INLINE_SIZE or sum(sizes) > MAX_BATCH_SIZE:
+        raise UsageError(
+            f"{sum(sizes)} bytes are inline: the limits are {MAX_INLINE_SIZE} an output and {MAX_BATCH_SIZE} a request"
+        )
+
+
+class CommitBatch(ChangeRequest[ReplyT], frozen=True, kw_only=True):
+    commits: Annotated[tuple[CommitUpload, ...], msgspec.Meta(max_length=MAX_BATCH_COUNT)] = ()
+    """Inline ones. Their own conditions are unused."""
+
+
+class CommitUploads(CommitBatch[list[int | None]], frozen=True):
+    """Returns the content id of each output, or None if it was not committed and needs a request of its own."""
+
+    def list_subjects(self) -> list[str]:
+        return [get_output_subject(commit.spec.path) for commit in self.commits]
+
+
+class FinishTask(CommitBatch[None], frozen=True):
+    """Publish `commits` and the staged `content_ids`, and mark the task finished, if the token's attempt is running.
+
+    UploadExpiredError means that nothing has changed, and that the client must stage `commits` first.
+    """
 
     task_index: int
     content_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_TASK_OUTPUT_COUNT)]
@@ -119,7 +155,7 @@ class FinishTask(ChangeRequest[None], frozen=True):
         return []  # A task finishes once, and whatever its outputs replace is moved aside.
 
     def needs_receipt(self) -> bool:
-        return False
+        return bool(self.commits)
 
 
 class AbortUpload(ChangeRequest[None], frozen=True):

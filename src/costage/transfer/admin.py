@@ -45,6 +45,9 @@ class ServerAdmin:
     async def list_inventory(self, after_key: PieceKey | None = None) -> block_admin.InventoryPage:
         return await self._send_request(block_admin.ListInventory(after_key), block_admin.InventoryPage)
 
+    async def write_pieces(self, pieces: list[block_admin.SmallPiece]) -> list[bool]:
+        return await self._send_request(block_admin.WritePieces(pieces), list[bool])
+
     async def describe_pieces(self, keys: Sequence[PieceKey]) -> list[PieceInfo]:
         """Return those of `keys` that the server holds."""
         pieces = []

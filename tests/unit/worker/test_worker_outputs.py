@@ -13,6 +13,7 @@ import pytest
 
 from costage.client.write import output
 from costage.model.errors import QuotaExceededError
+from costage.protocol.upload_api import MAX_INLINE_SIZE
 from costage.worker.directory.outputs import find_outputs
 from costage.worker.directory.publication import publish_outputs
 from costage.worker.directory.run_versions import RunVersions
@@ -39,6 +40,7 @@ def save_with_upload(tmp_path, monkeypatch, session):
 
         for name in NAMES:
             (tmp_path / name).touch()
+            os.truncate(tmp_path / name, MAX_INLINE_SIZE + 1)
         monkeypatch.setattr(output, "upload_file", upload_file)
         publish_outputs(tmp_path, find_outputs(tmp_path, ["*.root"]), "/outputs/demo/1", 0)
 
@@ -59,7 +61,7 @@ def test_saves_overlap_and_cover_each_match_once(save_with_upload, session):
 
 def test_task_is_published_only_through_its_own_site(save_with_upload, session):
     save_with_upload(lambda path: None)
-    assert session.call.call_args.kwargs == {"site": session.site}
+    assert session.call.call_args.kwargs["site"] is session.site
 
 
 @pytest.mark.parametrize("error_type", [QuotaExceededError, OSError, RuntimeError])

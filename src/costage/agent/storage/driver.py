@@ -29,8 +29,8 @@ def _send_request(admin: ServerAdmin, request: block_admin.ManagementRequest) ->
             return admin.get_status(request.damage_cursor, request.job_limits)
         case block_admin.ListInventory():
             return admin.list_inventory(request.after_key)
-        case block_admin.FetchPiece():
-            raise TypeError(f"an agent does not send {type(request).__name__}")
+        case block_admin.FetchPiece() | block_admin.WritePieces():
+            raise TypeError(f"the reconciler does not send {type(request).__name__}")
         case block_admin.DescribePieces():
             return admin.describe_pieces(request.keys)
         case block_admin.DeletePieces():

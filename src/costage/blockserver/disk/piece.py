@@ -178,13 +178,14 @@ class PieceFile:
         """Return a verified block, or None if it is absent, unreadable or corrupt."""
         return self._read_block(number, *self.blocks[number]) if number in self.blocks else None
 
-    def write_index(self) -> None:
-        """Write the index, and make the whole file durable."""
+    def write_index(self, *, should_sync: bool = True) -> None:
+        """Write the index, and with `should_sync` make the whole file durable."""
         entries = b"".join(INDEX_ENTRY.pack(number, *position) for number, position in self.blocks.items())
         index = entries + INDEX_FOOTER.pack(self.end_offset, self._compute_hash(entries))
         self._write_content(index, self.end_offset)
         os.ftruncate(self.descriptor, self.end_offset + len(index))
-        os.fsync(self.descriptor)
+        if should_sync:
+            os.fsync(self.descriptor)
 
     def load_index(self) -> bool:
         """Set `blocks` from the index, and return whether it is intact."""

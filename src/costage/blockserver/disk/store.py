@@ -22,12 +22,14 @@ import msgspec
 
 from costage.blockserver.disk.inventory import Inventory
 from costage.blockserver.disk.piece import FORMAT_VERSION, MAX_BLOCK_COUNT, RUN_SPAN, PieceFile
+from costage.blockserver.disk.piece_log import PieceLog
 from costage.model.durable import create_directory, sync_directory, write_file
 from costage.model.errors import AccessDeniedError, CostageError, IntegrityError, ProtocolError, UsageError
+from costage.model.linux import start_writeback
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_stored_size
 from costage.model.striping.tags import TaggedBlock, count_pages, verify_block
 from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
-from costage.protocol.block_admin import PieceInfo
+from costage.protocol.block_admin import PieceInfo, SmallPiece
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +47,9 @@ It must end, because a recovered state may have the replica again, and then fill
 """
 PROBE_INTERVAL = 10.0
 """The page cache can hide a failed disk. A probe takes about five seeks, which is 0.6% of a hard disk's time."""
+MAX_LOG_SIZE = 16 << 20
+CHECKPOINT_DELAY = 30.0
+"""Until a small piece's file is synced, which makes its copy in the log unnecessary."""
 
 _Result = TypeVar("_Result")
 
@@ -111,6 +116,11 @@ class PieceStore:
         self._unsaved_quarantine: dict[PieceKey, set[int]] = {}
         self._reserved_bytes = 0
         self._open_writes = weakref.WeakSet[PendingWrite]()
+        self._log = PieceLog(directory / "small-pieces.log", min(capacity // 100, MAX_LOG_SIZE))
+        self._log_lock = threading.RLock()
+        self._unsynced_keys: set[PieceKey] = set()
+        self._needs_replay = False
+        self._checkpoint_time = math.inf
         self._write_numbers = itertools.count(secrets.randbits(63))
         # Version 0.1 kept temporary copies of other servers' blocks under `substitutes/`.
         for temporary_directory in (self._incoming_directory, directory / "substitutes"):
@@ -221,6 +231,80 @@ class PieceStore:
         self.write_block(write, block)
         self.commit_write(write, 1, b"")
 
+    def write_small_pieces(self, pieces: list[SmallPiece]) -> set[PieceKey]:
+        """Return the keys of the pieces that are now durable. A corrupt, deleted or existing piece is skipped.
+
+        Only the log is synced. It precedes the files, so its replay finds each one that a power failure has damaged.
+        """
+        pieces = [
+            piece
+            for piece in pieces
+            if all(verify_block(piece.key.content_id, TaggedBlock(*block)) for block in piece.blocks)
+        ]
+        if not pieces:
+            return set()
+        write = PendingWrite(pieces[0].key)
+        with self._guard_write(write), self._log_lock:
+            self._reserve_space(write, sum(get_stored_size(len(data)) for each in pieces for _, data, _ in each.blocks))
+            if self._log.is_full or self._needs_replay:
+                self._run_checkpoint()
+            self._log.append_pieces(pieces)
+            self._checkpoint_time = min(self._checkpoint_time, time.monotonic() + CHECKPOINT_DELAY)
+            keys = {piece.key for piece in pieces if self._create_logged_piece(piece)}
+        self.discard_write(write)
+        return keys
+
+    def _create_logged_piece(self, piece: SmallPiece) -> bool:
+        with self._lock_piece(key := piece.key):
+            if key in self.inventory or self.has_tombstone(key):
+                return False
+            file = PieceFile(self._get_piece_path(key), key, create=True)
+            try:
+                file.write_header(piece.record)
+                for block in piece.blocks:
+                    file.append_block(TaggedBlock(*block))
+                file.write_index(should_sync=False)
+            except OSError:
+                os.unlink(self._get_piece_path(key))
+                raise
+            self._unsynced_keys.add(key)
+            self._update_piece(key, file.get_size())
+            return True
+
+    def _replay_piece(self, piece: SmallPiece) -> None:
+        """Write the file again unless it is intact. One that has further blocks was synced with them."""
+        with self._lock_piece(key := piece.key), contextlib.suppress(FileNotFoundError):
+            file = PieceFile(self._get_piece_path(key), key)
+            # After a failed fsync, the page cache holds what the disk lacks.
+            os.posix_fadvise(file.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            is_intact = file.load_index() and file.read_record() == piece.record
+            if file.blocks.keys() - {number for number, _, _ in piece.blocks} or (
+                is_intact and all(map(file.read_block, file.blocks))
+            ):
+                self._unsynced_keys.add(key)
+                return
+            os.unlink(self._get_piece_path(key))
+        self._update_piece(key, None)
+        self._create_logged_piece(piece)
+
+    def _run_checkpoint(self) -> None:
+        """Sync the files of the logged pieces, and clear the log. After a failure, the log is replayed first."""
+        with self._log_lock:
+            for piece in self._log.read_pieces() if self._needs_replay else ():
+                self._replay_piece(piece)
+            self._needs_replay = True
+            # With all writes queued, the disk merges them, and the first fsync commits the metadata of all.
+            for operation in (start_writeback, os.fsync):
+                for key in self._unsynced_keys:
+                    with contextlib.suppress(FileNotFoundError):
+                        operation((file := PieceFile(self._get_piece_path(key), key)).descriptor)
+                        del file
+            if self._unsynced_keys:
+                sync_directory(self._pieces_directory)
+            self._log.clear_pieces()
+            self._unsynced_keys.clear()
+            self._needs_replay, self._checkpoint_time = False, math.inf
+
     def discard_write(self, write: PendingWrite) -> None:
         with self._condition:
             self._reserved_bytes -= write.reserved_bytes
@@ -310,6 +394,8 @@ class PieceStore:
                 logger.warning("%s was emptied or replaced; listing it again", self.directory)
                 self._load_directory()
             self._file_system_free_bytes = shutil.disk_usage(self.directory).free
+            if time.monotonic() >= self._checkpoint_time or self._needs_replay:
+                self._run_checkpoint()
             if is_probe_due:
                 self._probe_writes()
         except OSError as error:
@@ -392,6 +478,8 @@ class PieceStore:
             )
         self.disk_id = label.disk_id
         self._identity = self._read_identity()
+        with self._log_lock:
+            self._needs_replay = True
 
     def _read_identity(self) -> tuple[int, int] | None:
         try:

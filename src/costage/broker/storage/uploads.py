@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -16,6 +16,7 @@ from costage.broker.storage.outputs import (
     survives_replacement,
 )
 from costage.broker.storage.quotas import get_output_quota, get_present_quota
+from costage.broker.storage.small_outputs import check_space, derive_replicas
 from costage.broker.storage.task_runs import (
     check_task_update,
     derive_task_runs,
@@ -47,6 +48,7 @@ from costage.model.units import format_size
 from costage.protocol.upload_api import (
     AbortUpload,
     CommitUpload,
+    CommitUploads,
     ReserveUpload,
     UploadReservation,
     UploadSpec,
@@ -58,6 +60,28 @@ _EXPIRY_INTERVAL = 1.0
 def _differs_from_base(request: CommitUpload, base: Output) -> bool:
     hashes = {request.spec.content_hash, base.content_hash} - {0}
     return len(hashes) > 1 or (request.spec.size, parse_checksum(request.checksum)) != (base.size, base.checksum)
+
+
+def _check_spec(identity: Identity, spec: UploadSpec) -> str:
+    """Return the normalized path."""
+    path = normalize_path(spec.path)
+    identity.require_write(path)
+    if spec.size < 0:
+        raise UsageError(f"{path}: invalid size {spec.size}")
+    if spec.is_staged and identity.job_id is None:
+        raise UsageError(f"{path}: only a job can stage an output")
+    return path
+
+
+def _build_output(now: float, identity: Identity, upload: Upload, request: CommitUpload) -> Output:
+    spec, checksum = request.spec, parse_checksum(request.checksum)
+    return Output(
+        *(upload.path, upload.file_id, upload.size, upload.content_id, checksum, upload.owner, now),
+        *(request.is_complete, identity.job_id, identity.attempt, spec.task_index),
+        open_writers=None if request.is_complete else request.open_writers,
+        first_run_index=spec.run_index,
+        content_hash=spec.content_hash,
+    )
 
 
 class UploadManager:
@@ -78,6 +102,7 @@ class UploadManager:
         self.handlers: Handlers = {
             ReserveUpload: self._reserve_upload,
             CommitUpload: self._commit_upload,
+            CommitUploads: self._commit_uploads,
             AbortUpload: self._handle_abort,
         }
 
@@ -106,13 +131,7 @@ class UploadManager:
 
     def _load_upload(self, now: float, identity: Identity, spec: UploadSpec) -> Upload:
         """Return the upload's record, or a new one that is not yet applied."""
-        state = self._context.state
-        path = normalize_path(spec.path)
-        identity.require_write(path)
-        if spec.size < 0:
-            raise UsageError(f"{path}: invalid size {spec.size}")
-        if spec.is_staged and identity.job_id is None:
-            raise UsageError(f"{path}: only a job can stage an output")
+        state, path = self._context.state, _check_spec(identity, spec)
         content_id = derive_request_key(self._content_key, identity.user, spec.upload_id)
         upload = state.uploads.get(content_id)
         if upload is None:
@@ -259,6 +278,8 @@ class UploadManager:
         return replace(replica, state=ReplicaState.SEALED)
 
     def _commit_upload(self, now: float, identity: Identity, request: CommitUpload) -> Output:
+        if not request.replicas:
+            return self._commit_inline(now, identity, request)
         context = self._context
         upload = self._load_upload(now, identity, request.spec)
         checksum = parse_checksum(request.checksum)
@@ -268,10 +289,8 @@ class UploadManager:
                     f"{upload.path}: the upload was committed with {upload.output.checksum}, not {checksum}"
                 )
             return upload.output
-        fields = upload.path, upload.file_id, upload.size, upload.content_id, checksum, upload.owner, now
-        output = Output(*fields, request.is_complete, identity.job_id, identity.attempt, request.spec.task_index)
-        if upload.state is UploadState.COMMITTED:
-            return replace(output, saved_at=upload.updated_at)  # A recovery found it replaced or removed since.
+        if upload.state is UploadState.COMMITTED:  # A recovery found it replaced or removed since.
+            return _build_output(upload.updated_at, identity, upload, request)
         sites = {location.site for location in request.replicas}
         if not len(sites) == len(request.replicas) == OUTPUT_SITE_COUNT:
             raise UsageError(
@@ -285,6 +304,60 @@ class UploadManager:
                 # The version that the reservation expected to replace may have been renamed.
                 self._check_quota(upload, replaced)
             replicas = [self._find_written_replica(upload, location, request) for location in request.replicas]
+        return self._apply_commit(now, identity, request, upload, replicas, replaced)
+
+    def _load_inline_upload(
+        self, now: float, identity: Identity, request: CommitUpload, file_id: int
+    ) -> tuple[Upload, list[Replica]]:
+        """Return records that are not applied."""
+        spec, path = request.spec, _check_spec(identity, request.spec)
+        replicas = derive_replicas(self._context, self._content_key, now, identity.user, request, file_id)
+        fields = replicas[0].content_id, file_id, path, identity.user, spec.size, UploadState.OPEN, now
+        return Upload(*fields, identity.job_id, attempt=identity.attempt, is_staged=spec.is_staged), replicas
+
+    def _commit_inline(self, now: float, identity: Identity, request: CommitUpload) -> Output:
+        upload, replicas = self._load_inline_upload(now, identity, request, self._context.state.next_file_id)
+        replaced = self._check_replacement(identity, upload.path, request.spec)
+        self._check_quota(upload, replaced)
+        check_space(self._context, replicas)
+        return self._apply_commit(now, identity, request, upload, replicas, replaced)
+
+    def _commit_uploads(self, now: float, identity: Identity, request: CommitUploads) -> list[int | None]:
+        content_ids: list[int | None] = [None] * len(request.commits)
+        for index, commit in enumerate(request.commits):
+            with contextlib.suppress(CostageError):
+                content_ids[index] = self._commit_inline(now, identity, commit).content_id
+        return content_ids
+
+    def check_task_commits(
+        self, now: float, identity: Identity, commits: Sequence[CommitUpload]
+    ) -> tuple[list[Output], list[Replica]]:
+        """Return the records of inline outputs that replace nothing, if all of them fit. Nothing is applied."""
+        outputs, replicas = [], []
+        for file_id, commit in enumerate(commits, self._context.state.next_file_id):
+            upload, new_replicas = self._load_inline_upload(now, identity, commit, file_id)
+            if self._context.namespace.get_output(upload.path):
+                raise UploadExpiredError(f"{upload.path}: the output exists, so its replacement must be staged")
+            outputs.append(_build_output(now, identity, upload, commit))
+            replicas += new_replicas
+        if outputs:
+            try:
+                self._check_quota(replace(upload, size=sum(output.size for output in outputs)), None)
+            except QuotaExceededError as error:  # Staging refuses the first output that does not fit, by its name.
+                raise UploadExpiredError(str(error)) from None
+            check_space(self._context, replicas)
+        return outputs, replicas
+
+    def _apply_commit(
+        self,
+        now: float,
+        identity: Identity,
+        request: CommitUpload,
+        upload: Upload,
+        replicas: list[Replica],
+        replaced: Output | None,
+    ) -> Output:
+        context, output = self._context, _build_output(now, identity, upload, request)
         base = replaced if request.spec.is_update else None
         is_equal = bool(replaced and has_equal_bytes(replaced, request.spec))
         is_changed = base is not None and _differs_from_base(request, base)
@@ -292,12 +365,10 @@ class UploadManager:
             output,
             # The resulting label tells a recovery that the commit succeeded.
             renamed_at=0.0 if upload.is_staged else now,
-            open_writers=None if request.is_complete else request.open_writers,
             has_several_writers=bool(
                 replaced and self._names.has_other_tasks_data(identity, request.spec.task_index, replaced)
             ),
             task_runs=derive_task_runs(context, output, base, has_own_data=is_changed) if base else (),
-            content_hash=request.spec.content_hash,
             first_run_index=find_first_run(identity, request.spec.task_index, request.spec.run_index, base),
         )
         if replaced and is_equal and not (base or upload.is_staged):
@@ -305,14 +376,16 @@ class UploadManager:
         if replaced and replaced.size and not output.size:
             record_removed_results(context, now, identity, [replaced])
         state = UploadState.STAGED if upload.is_staged else UploadState.COMMITTED
-        self._put_upload(replace(upload, state=state, updated_at=now, output=output))
-        for replica in replicas:
-            context.apply(replica)
+        if request.replicas or upload.is_staged:  # Otherwise the request's receipt answers a repetition.
+            self._put_upload(replace(upload, state=state, updated_at=now, output=output))
         if not upload.is_staged:
             if base and is_changed:
                 record_side_effect(context, output, base)
             if replaced:
                 self._names.retire_output(now, identity, replaced)
+        for replica in replicas:
+            context.apply(replica)
+        if not upload.is_staged:
             context.apply(output)
         return output
 
@@ -323,9 +396,10 @@ class UploadManager:
         return upload.output
 
     def publish_output(self, output: Output) -> None:
-        self._staged_sizes[output.owner] -= self._staged_uploads.pop(output.content_id).size
         self._context.apply(output)
-        self._context.remove_record(Upload, output.content_id)
+        if upload := self._staged_uploads.pop(output.content_id, None):
+            self._staged_sizes[output.owner] -= upload.size
+            self._context.remove_record(Upload, output.content_id)
 
     def _handle_abort(self, now: float, identity: Identity, request: AbortUpload) -> None:
         if upload := self._open_uploads.get(derive_request_key(self._content_key, identity.user, request.upload_id)):

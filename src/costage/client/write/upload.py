@@ -5,24 +5,20 @@ import contextlib
 import contextvars
 import logging
 import math
-import os
 import secrets
 import time
-import weakref
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
-from xxhash import xxh3_64_intdigest
 
 from costage.client.io_thread import get_io_loop, run_coroutine
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, REFUSAL_ERRORS, Session, current_caller_check
 from costage.client.worker_share import get_run_index, get_task_index, get_worker_id
 from costage.client.write.pools import get_pool
-from costage.model.checksums import Hasher
+from costage.client.write.source import FileSource
 from costage.model.errors import (
     AccessDeniedError,
     AuthenticationError,
-    ConflictError,
     CostageError,
     CostageTimeoutError,
     OutcomeUnknownError,
@@ -31,13 +27,15 @@ from costage.model.errors import (
     UploadExpiredError,
 )
 from costage.model.records import OpenWriters, Output, ReplicaLocation, ServerState
-from costage.model.striping.geometry import count_blocks, get_block_extent
-from costage.model.striping.tags import TaggedBlock, tag_block
+from costage.model.striping.geometry import get_block_extent
+from costage.model.striping.tags import TaggedBlock
 from costage.protocol.block import PieceKey
 from costage.protocol.conditions import Condition
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.protocol.unfinished_outputs import remove_own_marker, unmark_output
 from costage.protocol.upload_api import (
+    INLINE_TIMEOUT,
+    MAX_INLINE_SIZE,
     AbortUpload,
     CheckOutputName,
     CommitUpload,
@@ -51,49 +49,10 @@ from costage.transfer.write.writer import ReplicaWriter
 _NOTICE_DELAY = 10.0
 _RENEWAL_INTERVAL = 60.0
 _RETRY_DELAY = 0.2
-_MAX_RETAINED_TAGS_COUNT = 4096
 _INCONCLUSIVE_ERRORS = CostageTimeoutError, OutcomeUnknownError, AuthenticationError, AccessDeniedError, ProtocolError
 """They do not tell whether an earlier copy of a commit took effect."""
 
 _logger = logging.getLogger(__name__)
-
-
-class _Source:
-    """A file's content as it was when its checksum was computed."""
-
-    def __init__(self, descriptor: int, path: str) -> None:
-        # A straggler's blocks are sent after the acknowledgement, when the caller may have closed its descriptor.
-        self._descriptor = os.dup(descriptor)
-        weakref.finalize(self, os.close, self._descriptor)
-        self._path = path
-        self.size = os.fstat(descriptor).st_size
-        self._tags: dict[tuple[int, int], bytes] = {}
-        """By content id and block number, from the first replica's writer for the second."""
-        self._block_hashes = []
-        hasher = Hasher()
-        for number in range(count_blocks(self.size)):
-            data = self.read_data(number)
-            hasher.update(data)
-            self._block_hashes.append(xxh3_64_intdigest(data))
-        self.checksum = hasher.get_checksum()
-        self.content_hash = xxh3_64_intdigest(b"".join(each.to_bytes(8) for each in self._block_hashes))
-
-    def read_data(self, number: int) -> bytes:
-        offset, length = get_block_extent(self.size, number)
-        data = os.pread(self._descriptor, length, offset)
-        is_known = number < len(self._block_hashes)
-        if len(data) != length or (is_known and xxh3_64_intdigest(data) != self._block_hashes[number]):
-            raise ConflictError(f"{self._path}: the local file changed while it was being saved")
-        return data
-
-    def read_block(self, content_id: int, number: int) -> TaggedBlock:
-        data = self.read_data(number)
-        if tags := self._tags.pop((content_id, number), None):
-            return TaggedBlock(number, data, tags)
-        block = tag_block(content_id, number, data)
-        if len(self._tags) < _MAX_RETAINED_TAGS_COUNT:
-            self._tags[content_id, number] = block.tags
-        return block
 
 
 class Uploader:
@@ -172,7 +131,8 @@ class Uploader:
         self._resolve_commit()
 
     def _save_content(self, descriptor: int, is_complete: bool) -> Output:
-        source = _Source(descriptor, self.path)
+        source = FileSource(descriptor, self.path)
+        data = source.read_content() if source.size <= MAX_INLINE_SIZE else None
         while True:
             spec = UploadSpec(secrets.token_hex(16), self.path, source.size, self._overwrite, self._session.site)
             spec = replace(
@@ -186,13 +146,15 @@ class Uploader:
                 discards_unread_bytes=self.discards_unread_bytes,
             )
             try:
-                replicas = self._write_replicas(OpenUpload(ReserveUpload(spec), source.checksum, is_complete), source)
+                request = OpenUpload(ReserveUpload(spec), source.checksum, is_complete)
+                replicas = self._write_replicas(request, source) if data is None else ()
                 self._pending_commit = CommitUpload(
                     spec, source.checksum, is_complete, replicas, open_writers=self._open_writers
                 )
-                if output := self._resolve_commit():
+                if output := self._resolve_commit(data):
                     self._report_progress(source.size)
                     return output
+                data = None
             except UploadExpiredError as error:
                 self._check_deadline(error)
             except BaseException:
@@ -201,12 +163,12 @@ class Uploader:
                     contextvars.Context().run(self._session.call, AbortUpload(spec.upload_id), timeout=0.5)
                 raise
 
-    def _resolve_commit(self) -> Output | None:
+    def _resolve_commit(self, data: bytes | None = None) -> Output | None:
         if self._pending_commit is None:
             return None
         output = None
         try:
-            output = self._send_commit(self._pending_commit)
+            output = self._send_commit(self._pending_commit, data)
             self._record_commit(output)
         except UploadExpiredError as error:
             self._check_deadline(error)
@@ -218,8 +180,14 @@ class Uploader:
         self._pending_commit = None
         return output
 
-    def _send_commit(self, commit: CommitUpload) -> Output:
+    def _send_commit(self, commit: CommitUpload, data: bytes | None) -> Output:
+        """Only the first call carries `data`, which a slow link may never deliver. Later ones get the outcome."""
         try:
+            if data is not None:
+                try:
+                    return self._call_agent(replace(commit, data=data), INLINE_TIMEOUT)
+                except UnavailableError as error:
+                    self._check_deadline(error)
             return self._send_request(commit)
         except OutcomeUnknownError:
             # The upload id keeps a new request from committing twice. Its refusal may follow a successful commit.
@@ -259,14 +227,17 @@ class Uploader:
             self._has_warned = True
             _logger.warning("costage: waiting to save %s: %s", self.path, cause)
 
+    def _call_agent(self, request: Request[ReplyT], timeout: float) -> ReplyT:
+        # The callback cancels a save by raising, so it precedes each attempt, that of the commit included.
+        if self._on_progress:
+            self._on_progress(0)
+        current_caller_check.get()(False)
+        return self._session.call(request, timeout=min(timeout, self._get_remaining_time()))
+
     def _send_request(self, request: Request[ReplyT]) -> ReplyT:
         while True:
-            # The callback cancels a save by raising, so it precedes each attempt, that of the commit included.
-            if self._on_progress:
-                self._on_progress(0)
-            current_caller_check.get()(False)
             try:
-                return self._session.call(request, timeout=min(_NOTICE_DELAY, self._get_remaining_time()))
+                return self._call_agent(request, _NOTICE_DELAY)
             except UnavailableError as error:
                 self._check_deadline(error)
 
@@ -280,7 +251,7 @@ class Uploader:
             failed_sites.clear()
         return self._send_request(request)
 
-    def _write_replicas(self, request: OpenUpload, source: _Source) -> tuple[ReplicaLocation, ...]:
+    def _write_replicas(self, request: OpenUpload, source: FileSource) -> tuple[ReplicaLocation, ...]:
         renewal_interval = min(_RENEWAL_INTERVAL, self._session.config.upload_timeout / 4)
         writes: dict[ReplicaLocation, asyncio.Task[None]] = {}
         failed_sites: set[str] = set()
@@ -323,7 +294,7 @@ class Uploader:
         finally:
             get_io_loop().call_soon_threadsafe(cancel_writes)
 
-    async def _write_replica(self, ticket: UploadTicket, replica: ReplicaLocation, source: _Source) -> None:
+    async def _write_replica(self, ticket: UploadTicket, replica: ReplicaLocation, source: FileSource) -> None:
         location, cluster_map = ticket.location, ticket.cluster_map
 
         async def read_block(number: int) -> TaggedBlock:

@@ -1,0 +1,172 @@
+"""Writes the outputs that a commit carries inline, and replaces their data by receipts.
+
+The agent has open connections and the servers' own replies, so such a save needs no reservation and no verification.
+An output without a receipt makes the broker answer that the client must reserve an upload.
+"""
+
+import asyncio
+import contextlib
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from costage.agent.storage.provisional import ProvisionalReplica, ProvisionalReplicas
+from costage.agent.uploads import encode_manifest
+from costage.model.attempts import require_running_attempt
+from costage.model.checksums import Hasher
+from costage.model.config import ClusterConfig
+from costage.model.errors import CostageError, IntegrityError
+from costage.model.identity import Identity
+from costage.model.paths import normalize_path
+from costage.model.placement import ServerIndex, derive_request_key
+from costage.model.striping.codes import compute_parities
+from costage.model.striping.geometry import count_blocks, get_block_extent
+from costage.model.striping.tags import TaggedBlock, tag_block
+from costage.protocol.block import PieceKey
+from costage.protocol.block_admin import SmallPiece
+from costage.protocol.capabilities import load_cluster_keys
+from costage.protocol.conditions import Revision
+from costage.protocol.upload_api import CommitUpload, check_inline_size
+from costage.protocol.write_receipts import WriteReceipt, sign_receipt
+from costage.store.follower import StateFollower
+from costage.store.output_names import check_output_name
+from costage.transfer.admin import ServerAdmin
+from costage.transfer.pool import ConnectionPool
+
+WRITE_TIMEOUT = 3.0
+"""It also bounds the age of the first site's replies when the commit is forwarded."""
+FAILED_SITE_TIME = 10.0
+"""How long a site that has failed a write gets no further ones."""
+COLLECTION_INTERVAL = 1.0
+
+
+class _Write(NamedTuple):
+    replica: ProvisionalReplica
+    size: int
+    stored_pieces: dict[str, list[int]]
+
+    def is_sealed(self) -> bool:
+        missing_names = self.replica.pieces.keys() - self.stored_pieces.keys()
+        layout, content_id = self.replica.layout, self.replica.key.content_id
+        return bool(self.stored_pieces) and layout.is_readable(content_id, self.size, missing_names)
+
+
+_Queues = defaultdict[str, list[tuple[_Write, SmallPiece]]]
+
+
+class SmallOutputWriter:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        follower: StateFollower,
+        pool: ConnectionPool,
+        get_revision: Callable[[], Revision | None],
+    ) -> None:
+        self._follower = follower
+        self._pool = pool
+        self._get_revision = get_revision
+        self._servers = ServerIndex(follower.state)
+        self._replicas = ProvisionalReplicas(config, follower.state, self._servers)
+        self._key = load_cluster_keys(config.security_directory).content_key
+        self._retry_times: dict[str, float] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self.full_sites: tuple[str, ...] = ()
+
+    async def run_forever(self) -> None:
+        while True:
+            await asyncio.sleep(COLLECTION_INTERVAL)
+            for name, keys in self._replicas.take_orphans().items():
+                self._start_task(self._delete_pieces(name, keys))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def _delete_pieces(self, server_name: str, keys: list[PieceKey]) -> None:
+        with contextlib.suppress(CostageError):  # The server's next audit finds them.
+            if server := self._follower.state.servers.get(server_name):
+                await ServerAdmin(self._pool, server).delete_pieces(keys)
+
+    async def write_outputs(self, identity: Identity, commits: Sequence[CommitUpload]) -> tuple[CommitUpload, ...]:
+        """Return `commits` without their data, and with a receipt for each output that is on disk at two sites."""
+        check_inline_size(commits)
+        queues: _Queues = defaultdict(list)
+        writes = [self._queue_pieces(identity, commit, queues) for commit in commits]
+        unsealed = [write for each in writes for write in each]
+        # The writes to slow servers continue after the commit, and the sites' agents repair those that fail.
+        tasks = {self._start_task(self._write_pieces(name, queue)) for name, queue in queues.items()}
+        deadline = time.monotonic() + WRITE_TIMEOUT
+        while unsealed and tasks and (timeout := deadline - time.monotonic()) > 0:
+            _, tasks = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+            unsealed = [write for write in unsealed if not write.is_sealed()]
+        self._retry_times |= {write.replica.layout.site: time.monotonic() + FAILED_SITE_TIME for write in unsealed}
+        return tuple(
+            replace(commit, data=None, write_receipt=self._issue_receipt(identity, each))
+            for commit, each in zip(commits, writes, strict=True)
+        )
+
+    def _may_commit(self, identity: Identity, commit: CommitUpload) -> bool:
+        """A stale refusal only sends the client to the reservation, where the broker decides."""
+        state, namespace, spec = self._follower.state, self._follower.namespace, commit.spec
+        try:
+            state.check_ban(identity)
+            require_running_attempt(state, identity)
+            check_output_name(namespace, state, identity, normalize_path(spec.path), spec.overwrite)
+        except CostageError:
+            return False
+        return True
+
+    def _queue_pieces(self, identity: Identity, commit: CommitUpload, queues: _Queues) -> list[_Write]:
+        spec, revision, now = commit.spec, self._get_revision(), time.monotonic()
+        if commit.data is None or revision is None or not self._may_commit(identity, commit):
+            return []
+        (hasher := Hasher()).update(commit.data)
+        if (actual := (len(commit.data), hasher.get_checksum())) != (spec.size, commit.checksum):
+            raise IntegrityError(f"{spec.path}: the size and checksum are {actual}, not {(spec.size, commit.checksum)}")
+        spec = replace(spec, upload_id=secrets.token_hex(16))
+        content_id = derive_request_key(self._key, identity.user, spec.upload_id)
+        skipped_sites = [
+            *self.full_sites,
+            *(site for site, end_time in self._retry_times.items() if now < end_time),
+        ]
+        replicas = self._replicas.place_output(revision.time, spec.site, content_id, spec.size, skipped_sites)
+        record = encode_manifest(identity, spec, commit.checksum, commit.is_complete)
+        writes = [_Write(replica, spec.size, {}) for replica in replicas]
+        blocks_by_code: dict[tuple[int, int], dict[int, TaggedBlock]] = {}
+        for write in writes:
+            key, layout, pieces = write.replica
+            if (code := (layout.data_count, layout.parity_count)) not in blocks_by_code:
+                blocks_by_code[code] = _encode_blocks(content_id, commit.data, *code)
+            for name in pieces.keys() - self._servers.unavailable:
+                blocks = (blocks_by_code[code][number] for number in pieces[name])
+                piece = SmallPiece(key, record, [(each.number, bytes(each.data), each.tags) for each in blocks])
+                queues[name].append((write, piece))
+        return writes
+
+    async def _write_pieces(self, server_name: str, queue: list[tuple[_Write, SmallPiece]]) -> None:
+        with contextlib.suppress(CostageError):
+            server = ServerAdmin(self._pool, self._follower.state.servers[server_name])
+            results = await server.write_pieces([piece for _, piece in queue])
+            for (write, _), is_stored in zip(queue, results, strict=True):
+                if is_stored:
+                    write.stored_pieces[server_name] = write.replica.pieces[server_name]
+
+    def _issue_receipt(self, identity: Identity, writes: list[_Write]) -> WriteReceipt | None:
+        if not (writes and all(write.is_sealed() for write in writes)):
+            return None
+        pieces = {write.replica.layout.layout_id: dict(write.stored_pieces) for write in writes}
+        return sign_receipt(self._key, identity.user, writes[0].size, WriteReceipt(*writes[0].replica.key, pieces))
+
+
+def _encode_blocks(content_id: int, data: bytes, data_count: int, parity_count: int) -> dict[int, TaggedBlock]:
+    extents = (get_block_extent(len(data), number) for number in range(count_blocks(len(data))))
+    blocks = [tag_block(content_id, number, data[start : start + size]) for number, (start, size) in enumerate(extents)]
+    for index, first in enumerate(range(0, data_block_count := len(blocks), data_count)):
+        stripe = blocks[first : min(first + data_count, data_block_count)]
+        blocks += compute_parities(content_id, index, stripe, parity_count)
+    return {block.number: block for block in blocks}

@@ -1,0 +1,80 @@
+"""Places small outputs before the broker hears of them, and finds those that no commit has adopted. Sans-I/O.
+
+Their generation states the deadline of their commit. After it, audits delete them too, as after an agent's crash.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection
+from typing import NamedTuple
+
+from costage.model.config import ClusterConfig
+from costage.model.placement import OUTPUT_SITE_COUNT, ServerIndex
+from costage.model.records import PROVISIONAL_GENERATION_BASE, Replica
+from costage.model.state import Change, ClusterState
+from costage.model.striping.geometry import Layout, get_stored_size
+from costage.protocol.block import PieceKey
+
+COMMIT_TIMEOUT = 15
+"""Covers the age of the agent's latest reply from the broker, the write, and a failover during the commit."""
+MAX_CAPACITY_FRACTION = 0.05
+"""The part of a server that all agents together may fill without the broker. A server accepts twice that excess."""
+MAX_SERVER_SIZE = 32 << 20
+"""For each agent. It also bounds the memory that a mute server holds."""
+
+
+class ProvisionalReplica(NamedTuple):
+    key: PieceKey
+    layout: Layout
+    pieces: dict[str, list[int]]
+    """The block numbers, by server."""
+
+
+class ProvisionalReplicas:
+    def __init__(self, config: ClusterConfig, state: ClusterState, servers: ServerIndex) -> None:
+        self._config = config
+        self._state = state
+        self._servers = servers
+        self._pending: dict[tuple[PieceKey, str], dict[str, int]] = {}
+        """By key and site, the disk space on each server."""
+        self._pending_sizes: Counter[str] = Counter()
+        state.observers.append(self._observe_change)
+
+    def _observe_change(self, old: Change | None, new: Change | None) -> None:
+        if self._pending and isinstance(new, Replica):
+            self._pending_sizes.subtract(self._pending.pop((PieceKey(new.content_id, new.generation), new.site), ()))
+
+    def place_output(
+        self, broker_time: float, writer_site: str | None, content_id: int, size: int, skipped_sites: Collection[str]
+    ) -> list[ProvisionalReplica]:
+        """Return replicas at two sites, or none if the output needs a reservation. `content_id` must be new."""
+        layouts = self._servers.list_output_layouts(self._config, writer_site, content_id)
+        key = PieceKey(content_id, PROVISIONAL_GENERATION_BASE + int(broker_time) + COMMIT_TIMEOUT)
+        replicas, demands = [], {}
+        for layout in (layout for layout in layouts if layout.site not in skipped_sites):
+            pieces = layout.map_pieces(content_id, size)
+            demand = layout.compute_stored_bytes(content_id, size) or dict.fromkeys(pieces, get_stored_size(0))
+            if all(self._pending_sizes[name] + each <= self._get_limit(name) for name, each in demand.items()):
+                replicas.append(ProvisionalReplica(key, layout, pieces))
+                demands[key, layout.site] = demand
+            else:
+                return []
+            if len(replicas) == OUTPUT_SITE_COUNT:
+                self._pending |= demands
+                for demand in demands.values():
+                    self._pending_sizes.update(demand)
+                return replicas
+        return []
+
+    def _get_limit(self, server_name: str) -> float:
+        capacity = self._state.servers[server_name].capacity
+        return min(MAX_CAPACITY_FRACTION * capacity / (len(self._config.agents) or 1), MAX_SERVER_SIZE)
+
+    def take_orphans(self) -> dict[str, list[PieceKey]]:
+        """Return by server the pieces to delete. After a loss of deltas, they are left to the audits."""
+        state, orphans = self._state, defaultdict(list)
+        for key, site in list(self._pending):
+            if state.time >= key.generation - PROVISIONAL_GENERATION_BASE:
+                self._pending_sizes.subtract(demand := self._pending.pop((key, site)))
+                for name in demand if state.is_generation_settled(key.generation) else ():
+                    orphans[name].append(key)
+        return orphans

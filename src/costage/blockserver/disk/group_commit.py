@@ -1,0 +1,42 @@
+"""Collects the small pieces of concurrent requests, so that the disk syncs once for all of them."""
+
+import asyncio
+import time
+
+from costage.blockserver.disk.driver import Disk
+from costage.blockserver.disk.operations import DiskAccount
+from costage.protocol.block import PieceKey
+from costage.protocol.block_admin import SmallPiece
+from costage.protocol.capabilities import RequestClass
+
+MAX_BUSY_FRACTION = 0.25
+"""Back-to-back syncs would take all of a hard disk's time at any rate above one piece a seek."""
+MAX_COMMIT_INTERVAL = 0.08
+
+
+class GroupCommitter:
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._account = DiskAccount(RequestClass.RESERVED_WRITE)
+        self._lock = asyncio.Lock()
+        self._next_group: tuple[list[SmallPiece], asyncio.Task[set[PieceKey]]] | None = None
+        self._next_start_time = 0.0
+
+    async def write_pieces(self, pieces: list[SmallPiece]) -> list[bool]:
+        """Return whether each piece is durable. Cancellation does not stop the write."""
+        if self._next_group is None:
+            group: list[SmallPiece] = []
+            self._next_group = group, asyncio.create_task(self._commit_group(group))
+        group, task = self._next_group
+        group += pieces
+        stored_keys = await asyncio.shield(task)
+        return [piece.key in stored_keys for piece in pieces]
+
+    async def _commit_group(self, group: list[SmallPiece]) -> set[PieceKey]:
+        async with self._lock:
+            await asyncio.sleep(max(self._next_start_time - time.monotonic(), 0))
+            self._next_group, started_at = None, time.monotonic()
+            keys = await self._disk.run(self._disk.store.write_small_pieces, group, account=self._account)
+            interval = min((time.monotonic() - started_at) / MAX_BUSY_FRACTION, MAX_COMMIT_INTERVAL)
+            self._next_start_time = started_at + interval
+            return keys

@@ -1,0 +1,77 @@
+"""The write-ahead log of small pieces: one sync of it replaces two for each piece's file.
+
+The file is overwritten in place, so that a sync needs no commit of the file system's journal. A record starts on a page
+boundary, so a torn write damages no earlier one. The valid records are those before the first that is corrupt or has
+another epoch than the record at offset 0.
+"""
+
+import os
+import secrets
+import struct
+from pathlib import Path
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from costage.model.durable import sync_directory
+from costage.model.striping.geometry import PAGE_SIZE
+from costage.model.striping.tags import count_pages
+from costage.protocol.block_admin import SmallPiece
+
+_HEADER = struct.Struct("<QQQ")
+"""The epoch, and the length and hash of the msgpack list of `SmallPiece` that follows."""
+_GROWTH_STEP_COUNT = 16
+
+
+class PieceLog:
+    """All methods block, and one thread uses it at a time."""
+
+    def __init__(self, path: Path, max_size: int) -> None:
+        self._path = path
+        self._max_size = max_size
+        self._epoch = secrets.randbits(64)
+        self._end_offset = 0
+
+    @property
+    def is_full(self) -> bool:
+        return self._end_offset > self._max_size
+
+    def read_pieces(self) -> list[SmallPiece]:
+        pieces: list[SmallPiece] = []
+        try:
+            file = self._path.open("rb")
+        except FileNotFoundError:
+            return pieces
+        with file:
+            size, first_epoch = os.fstat(file.fileno()).st_size, None
+            while len(header := file.read(_HEADER.size)) == _HEADER.size:
+                epoch, length, expected_hash = _HEADER.unpack(header)
+                body = file.read(min(length, size))
+                if first_epoch not in (None, epoch) or xxh3_64_intdigest(body, epoch) != expected_hash:
+                    break
+                pieces += msgspec.msgpack.decode(body, type=list[SmallPiece])
+                first_epoch = epoch
+                file.seek(count_pages(file.tell()) * PAGE_SIZE)
+        return pieces
+
+    def append_pieces(self, pieces: list[SmallPiece]) -> None:
+        """Return once `pieces` are durable. After an error, the next record overwrites this one."""
+        body = msgspec.msgpack.encode(pieces)
+        record = _HEADER.pack(self._epoch, len(body), xxh3_64_intdigest(body, self._epoch)) + body
+        record_size = count_pages(len(record)) * PAGE_SIZE
+        with open(os.open(self._path, os.O_WRONLY | (0 if self._end_offset else os.O_CREAT), 0o600), "wb") as file:
+            is_growing = self._end_offset + record_size > os.fstat(file.fileno()).st_size
+            file.seek(self._end_offset)
+            file.write(record.ljust(record_size + is_growing * (self._max_size // _GROWTH_STEP_COUNT), b"\0"))
+            file.flush()
+            os.fdatasync(file.fileno())
+        if not self._end_offset:
+            sync_directory(self._path.parent)
+        self._end_offset += record_size
+
+    def clear_pieces(self) -> None:
+        """Call this once the files of all pieces are durable. It needs no sync: their replay would change nothing."""
+        self._epoch, self._end_offset = secrets.randbits(64), 0
+        if self._path.exists():
+            with self._path.open("r+b") as file:
+                file.write(bytes(PAGE_SIZE))
