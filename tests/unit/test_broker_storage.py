@@ -146,6 +146,23 @@ def test_space_ledger_matches_block_placement_also_after_a_restart():
     assert cluster.core.context.space.get_free_sizes(layout, for_output=True) == expected
 
 
+def test_space_checks_and_footprints_of_outputs_equal_the_exact_sums():
+    cluster, generator = Cluster(servers_per_site=12), random.Random(1)
+    context, space = cluster.core.context, cluster.core.context.space
+    (layout,) = context.servers.list_active_layouts("east")
+    for file_id in range(600):
+        file = FileInfo(file_id, "/file", int(10 ** generator.uniform(0, 9)), generator.getrandbits(63), CHECKSUM)
+        free_sizes, demand = space.get_free_sizes(layout, for_output=True), space.compute_demand(layout, [file])
+        is_fitting = all(size <= free_sizes[name] for name, size in demand.items())
+        assert space.has_space(layout, [file], for_output=True) == is_fitting
+        if is_fitting:
+            context.create_replica(file, layout, is_durable=True)
+    assert min(free_sizes.values()) < 10**7
+    footprint = space.output_footprints["east"]
+    cluster.restart_broker()
+    assert cluster.core.context.space.output_footprints["east"] == footprint
+
+
 def test_retried_commit_is_idempotent_and_other_content_conflicts(cluster):
     commit = cluster.reserve_upload()
     output = cluster.call(commit)

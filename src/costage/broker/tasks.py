@@ -14,6 +14,7 @@ from costage.model.jobs import (
     Job,
     JobState,
     JobStatus,
+    TaskCompletion,
     find_stop_notice,
     merge_usages,
     select_task_notices,
@@ -21,7 +22,6 @@ from costage.model.jobs import (
 from costage.model.paths import get_job_output_directory
 from costage.model.state import Change
 from costage.model.tasks import (
-    add_finished_tasks,
     count_tasks,
     decode_task_set,
     encode_task_set,
@@ -86,7 +86,7 @@ class TaskOutputs:
             context.apply(replica)
         for output in outputs_by_path.values():
             self._uploads.publish_output(output)
-        context.apply(add_finished_tasks(status, [index]))
+        context.apply(TaskCompletion(job.job_id, index))
 
     def handle_tick(self, now: float) -> None:
         """Clear the directories of requeued jobs. A job is not launched while it has a cursor."""

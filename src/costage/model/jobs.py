@@ -364,6 +364,13 @@ class JobStatus(Record, frozen=True):
     """A restore has undone the job's completion, after which nothing tracked the changes to its outputs."""
 
 
+class TaskCompletion(Record, frozen=True):
+    """Adds a task to `JobStatus.finished_tasks`. Observers see the change of that record."""
+
+    job_id: int
+    task_index: int
+
+
 class RecallCharge(Record, frozen=True):
     """The bytes that a user had recalled in one part of a recall window."""
 

@@ -8,7 +8,7 @@ import msgspec
 from costage.model.errors import AccessDeniedError
 from costage.model.file_table import FileTable
 from costage.model.identity import Identity
-from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge, TaskGrant
+from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge, TaskCompletion, TaskGrant
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     ClusterMap,
@@ -41,6 +41,7 @@ from costage.model.records import (
 )
 from costage.model.segments import Archival, CatalogSegment, OutputTombstone, Purge
 from costage.model.striping.geometry import Layout
+from costage.model.tasks import add_finished_tasks
 
 Change = (
     Archival
@@ -76,6 +77,7 @@ Change = (
     | Server
     | SharedPaths
     | StaleCatalog
+    | TaskCompletion
     | TaskGrant
     | Upload
     | UserPolicy
@@ -232,6 +234,10 @@ class ClusterState:
                 self.files.remove_replica(change.file_id, change.site)
             case RecallCompletion():
                 self.files.set_recall_time(change.file_id, change.completed_at)
+            case TaskCompletion():
+                old = new = status = self.job_statuses.get(change.job_id)
+                if status:
+                    new = self.job_statuses[change.job_id] = add_finished_tasks(status, [change.task_index])
             case Removal() | Archival():
                 if isinstance(change, Removal) and change.record_type == "Output":
                     self.apply(OutputTombstone(str(change.key)))

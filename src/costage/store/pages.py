@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 
 from costage.model.file_table import FILES_PER_PAGE, FilePage, FileTable
+from costage.model.jobs import TaskCompletion
 from costage.model.records import RecallCompletion, Removal, Replica, ReplicaRemoval
 from costage.model.segments import Archival
 from costage.model.state import Change, ClusterState, get_record_key
@@ -60,6 +61,8 @@ def find_changed_pages(changes: Iterable[Change]) -> set[PageKey]:
         match change:
             case Replica() | ReplicaRemoval() | RecallCompletion():
                 page_keys.add((_FILE_TABLE, change.file_id // FILES_PER_PAGE))
+            case TaskCompletion():
+                page_keys.add(_get_page_key("JobStatus", change.job_id))
             case Removal() | Archival():
                 page_keys.add(_get_page_key(change.record_type, change.key))
                 if change.record_type == "Output":

@@ -16,6 +16,8 @@ from costage.model.striping.geometry import (
     BLOCK_OVERHEAD,
     BLOCK_SIZE,
     Layout,
+    count_blocks,
+    get_block_size,
     get_stored_size,
 )
 
@@ -83,6 +85,19 @@ def _sum_output_footprints(layout: Layout, sizes: Integers) -> int:
     return int(np.where(footprints > (1 + OUTPUT_RESERVE) * sizes, footprints, sizes).sum())
 
 
+def _compute_output_footprint(layout: Layout, size: int) -> int:
+    """`_sum_output_footprints` for one file, in a tenth of the time."""
+    data_count, parity_count, block_size = layout.data_count, layout.parity_count, get_block_size(size)
+    stripe_count, remainder = divmod(size, data_count * block_size)
+    parity_size = parity_count * (stripe_count * block_size + min(remainder, block_size) + BLOCK_OVERHEAD)
+    footprint = (size + BLOCK_OVERHEAD + parity_size) * data_count // (data_count + parity_count)
+    return footprint if footprint > (1 + OUTPUT_RESERVE) * size else size
+
+
+def _compute_max_piece_size(size: int) -> int:
+    return size + count_blocks(size) * get_stored_size(1)
+
+
 def compute_data_capacity(servers: list[Server]) -> int:
     hosts = {server.name: server.failure_domain for server in servers}
     groups = divide_servers({server.name: server.capacity for server in servers}, hosts)
@@ -112,6 +127,10 @@ class SpaceLedger:
         """By layout id, each server's disk space for one stripe on every row."""
         self._leased_replicas: dict[str, tuple[list[Replica], Counter[str]]] = {}
         """By site, the tombstoned replicas that readers keep open, and their disk space by server."""
+        self._added_sizes: Counter[str] = Counter()
+        """By site, a total that grows by at least as much as any server's used size."""
+        self._added_size_limits: dict[int, int] = {}
+        """By layout id, a value of `_added_sizes` up to which no server is full. It spares each save the exact sums."""
         self.output_sizes: Counter[str] = Counter()
         """The file bytes of each site's durable replicas."""
         self.output_footprints: Counter[str] = Counter()
@@ -146,6 +165,7 @@ class SpaceLedger:
                 self._add_replica(record.replica, sign)
         if isinstance(old or new, Layout | Server):
             self._capacities.clear()
+            self._added_size_limits.clear()
         if isinstance(new, Server) and _get_hardware(new) != _get_hardware(old):
             self._data_capacities = {key: size for key, size in self._data_capacities.items() if key[0] != new.site}
         if isinstance(old, Layout):
@@ -160,9 +180,11 @@ class SpaceLedger:
         is_deleting = replica.state is ReplicaState.DELETING
         self._totals[replica.layout_id, is_deleting].add_replica(replica, sign)
         self._used_sizes.pop((replica.site, is_deleting), None)
+        if sign > 0:
+            self._added_sizes[replica.site] += _compute_max_piece_size(replica.size)
         if replica.is_durable and not is_deleting:
             self.output_sizes[replica.site] += sign * replica.size
-            footprint = _sum_output_footprints(self._state.layouts[replica.layout_id], np.array([replica.size]))
+            footprint = _compute_output_footprint(self._state.layouts[replica.layout_id], replica.size)
             self.output_footprints[replica.site] += sign * footprint
 
     def sum_by_server(self, layout: Layout, cell_sizes: npt.ArrayLike) -> dict[str, int]:
@@ -248,7 +270,14 @@ class SpaceLedger:
     def has_space(
         self, layout: Layout, files: Iterable[Content], *, after_deletions: bool = False, for_output: bool = False
     ) -> bool:
+        if is_save := for_output and not after_deletions:
+            added_size, files = self._added_sizes[layout.site], list(files)
+            max_size = sum(_compute_max_piece_size(file.size) for file in files)
+            if added_size + max_size <= self._added_size_limits.get(layout.layout_id, -1):
+                return True
         free_sizes = self.get_free_sizes(layout, after_deletions=after_deletions, for_output=for_output)
+        if is_save:
+            self._added_size_limits[layout.layout_id] = added_size + min(free_sizes.values())
         return all(size <= free_sizes[name] for name, size in self.compute_demand(layout, files).items() if size)
 
     def estimate_free_size(self, layout: Layout, *, after_deletions: bool = False) -> int:
