@@ -10,11 +10,11 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 from msgspec.structs import replace
 
-from costage.agent.storage.provisional import ProvisionalReplica, ProvisionalReplicas
+from costage.agent.storage.provisional import WRITE_TIMEOUT, ProvisionalReplica, ProvisionalReplicas, issue_receipt
 from costage.agent.uploads import encode_manifest
 from costage.model.attempts import require_running_attempt
 from costage.model.checksums import Hasher
@@ -31,31 +31,16 @@ from costage.protocol.block_admin import SmallPiece
 from costage.protocol.capabilities import load_cluster_keys
 from costage.protocol.conditions import Revision
 from costage.protocol.upload_api import CommitUpload, check_inline_size
-from costage.protocol.write_receipts import WriteReceipt, sign_receipt
 from costage.store.follower import StateFollower
 from costage.store.output_names import check_output_name
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 
-WRITE_TIMEOUT = 3.0
-"""It also bounds the age of the first site's replies when the commit is forwarded."""
 FAILED_SITE_TIME = 10.0
 """How long a site that has failed a write gets no further ones."""
 COLLECTION_INTERVAL = 1.0
 
-
-class _Write(NamedTuple):
-    replica: ProvisionalReplica
-    size: int
-    stored_pieces: dict[str, list[int]]
-
-    def is_sealed(self) -> bool:
-        missing_names = self.replica.pieces.keys() - self.stored_pieces.keys()
-        layout, content_id = self.replica.layout, self.replica.key.content_id
-        return bool(self.stored_pieces) and layout.is_readable(content_id, self.size, missing_names)
-
-
-_Queues = defaultdict[str, list[tuple[_Write, SmallPiece]]]
+_Queues = defaultdict[str, list[tuple[ProvisionalReplica, SmallPiece]]]
 
 
 class SmallOutputWriter:
@@ -96,18 +81,18 @@ class SmallOutputWriter:
         """Return `commits` without their data, and with a receipt for each output that is on disk at two sites."""
         check_inline_size(commits)
         queues: _Queues = defaultdict(list)
-        writes = [self._queue_pieces(identity, commit, queues) for commit in commits]
-        unsealed = [write for each in writes for write in each]
+        placements = [self._queue_pieces(identity, commit, queues) for commit in commits]
+        unsealed = [replica for replicas in placements for replica in replicas]
         # The writes to slow servers continue after the commit, and the sites' agents repair those that fail.
         tasks = {self._start_task(self._write_pieces(name, queue)) for name, queue in queues.items()}
         deadline = time.monotonic() + WRITE_TIMEOUT
         while unsealed and tasks and (timeout := deadline - time.monotonic()) > 0:
             _, tasks = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
-            unsealed = [write for write in unsealed if not write.is_sealed()]
-        self._retry_times |= {write.replica.layout.site: time.monotonic() + FAILED_SITE_TIME for write in unsealed}
+            unsealed = [replica for replica in unsealed if not replica.is_sealed()]
+        self._retry_times |= {replica.layout.site: time.monotonic() + FAILED_SITE_TIME for replica in unsealed}
         return tuple(
-            replace(commit, data=None, write_receipt=self._issue_receipt(identity, each))
-            for commit, each in zip(commits, writes, strict=True)
+            replace(commit, data=None, write_receipt=issue_receipt(self._key, identity.user, replicas))
+            for commit, replicas in zip(commits, placements, strict=True)
         )
 
     def _may_commit(self, identity: Identity, commit: CommitUpload) -> bool:
@@ -121,7 +106,7 @@ class SmallOutputWriter:
             return False
         return True
 
-    def _queue_pieces(self, identity: Identity, commit: CommitUpload, queues: _Queues) -> list[_Write]:
+    def _queue_pieces(self, identity: Identity, commit: CommitUpload, queues: _Queues) -> list[ProvisionalReplica]:
         spec, revision, now = commit.spec, self._get_revision(), time.monotonic()
         if commit.data is None or revision is None or not self._may_commit(identity, commit):
             return []
@@ -136,31 +121,24 @@ class SmallOutputWriter:
         ]
         replicas = self._replicas.place_output(revision.time, spec.site, content_id, spec.size, skipped_sites)
         record = encode_manifest(identity, spec, commit.checksum, commit.is_complete)
-        writes = [_Write(replica, spec.size, {}) for replica in replicas]
         blocks_by_code: dict[tuple[int, int], dict[int, TaggedBlock]] = {}
-        for write in writes:
-            key, layout, pieces = write.replica
+        for replica in replicas:
+            key, layout, pieces = replica.key, replica.layout, replica.pieces
             if (code := (layout.data_count, layout.parity_count)) not in blocks_by_code:
                 blocks_by_code[code] = _encode_blocks(content_id, commit.data, *code)
             for name in pieces.keys() - self._servers.unavailable:
                 blocks = (blocks_by_code[code][number] for number in pieces[name])
                 piece = SmallPiece(key, record, [(each.number, bytes(each.data), each.tags) for each in blocks])
-                queues[name].append((write, piece))
-        return writes
+                queues[name].append((replica, piece))
+        return replicas
 
-    async def _write_pieces(self, server_name: str, queue: list[tuple[_Write, SmallPiece]]) -> None:
+    async def _write_pieces(self, server_name: str, queue: list[tuple[ProvisionalReplica, SmallPiece]]) -> None:
         with contextlib.suppress(CostageError):
             server = ServerAdmin(self._pool, self._follower.state.servers[server_name])
             results = await server.write_pieces([piece for _, piece in queue])
-            for (write, _), is_stored in zip(queue, results, strict=True):
+            for (replica, _), is_stored in zip(queue, results, strict=True):
                 if is_stored:
-                    write.stored_pieces[server_name] = write.replica.pieces[server_name]
-
-    def _issue_receipt(self, identity: Identity, writes: list[_Write]) -> WriteReceipt | None:
-        if not (writes and all(write.is_sealed() for write in writes)):
-            return None
-        pieces = {write.replica.layout.layout_id: dict(write.stored_pieces) for write in writes}
-        return sign_receipt(self._key, identity.user, writes[0].size, WriteReceipt(*writes[0].replica.key, pieces))
+                    replica.synced_servers.add(server_name)
 
 
 def _encode_blocks(content_id: int, data: bytes, data_count: int, parity_count: int) -> dict[int, TaggedBlock]:

@@ -9,15 +9,18 @@ from msgspec.structs import replace
 from costage.agent.compute.tracker import JobTracker, RunWorkers
 from costage.agent.storage.calls import StartCall
 from costage.agent.storage.deputies import MultiSiteReconciler
+from costage.agent.storage.provisional import WRITE_TIMEOUT, ProvisionalReplicas, issue_receipt
 from costage.model.errors import CostageError, UnavailableError
 from costage.model.paths import is_output_path
 from costage.model.placement import ServerIndex
 from costage.model.records import ReplicaState
-from costage.protocol.block_admin import CopyFile
+from costage.protocol.block_admin import CopyFile, DeletePieces
 from costage.protocol.stage_api import StageFiles
+from costage.protocol.upload_api import CommitUpload
 from costage.store.namespace import Namespace
-from tests.simulation.simulator.brokers import SERVICE, TICK_INTERVAL, BrokerClient
-from tests.simulation.simulator.kernel import Process, Task
+from tests.simulation.simulator.brokers import CONTENT_KEY, SERVICE, TICK_INTERVAL, BrokerClient
+from tests.simulation.simulator.content import StoredBlock
+from tests.simulation.simulator.kernel import Future, Process, Task
 from tests.simulation.simulator.workers import WorkerGroup
 
 
@@ -62,6 +65,7 @@ class Agent(Process):
         self.state = state = cluster.load_state(len(etcd.deltas) if etcd.is_available(self) else self.disk.sequence)
         self._namespace, self._servers = Namespace(cluster.catalog, state), ServerIndex(state)
         self._config = cluster.config
+        self._provisional = ProvisionalReplicas(cluster.config, state, self._servers)
         self._reconciler = MultiSiteReconciler(cluster.config, self.site, state)
         self.tracker = JobTracker(self.site, state, self.disk.attempts.values())
         self._broker = BrokerClient(self)
@@ -103,6 +107,9 @@ class Agent(Process):
             self._reconciler.handle_config(self._config)
         self.follow_log()
         self._step_reconciler()
+        for name, keys in self._provisional.take_orphans().items():
+            server = self.cluster.servers[name]
+            self.cluster.network.call(self, server, server.handle_management, DeletePieces(keys))
 
     def follow_log(self):
         if self.state is None:
@@ -170,6 +177,37 @@ class Agent(Process):
             raise UnavailableError(f"{self.name} has no current state")
         if is_current:
             self.follow_log()
+
+    async def commit_inline(self, identity, request):
+        """`request` is a `CommitUpload`, or a `FinishTask` with one."""
+        self._require_state()
+        (commit,) = [request] if isinstance(request, CommitUpload) else request.commits
+        replicas = [] if commit.data is None else await self._write_output(commit.spec)
+        commit = replace(commit, data=None, write_receipt=issue_receipt(CONTENT_KEY, identity.user, replicas))
+        message = commit if isinstance(request, CommitUpload) else replace(request, commits=(commit,))
+        return await self._broker.forward_request(identity, message)
+
+    async def _write_output(self, spec):
+        def handle_reply(replica, name, result):
+            if not isinstance(result, CostageError):
+                replica.synced_servers.add(name)
+            if all(replica.is_sealed() for replica in replicas):
+                has_ended.set_result()
+
+        if not (revision := self._broker.revisions.get_revision(self.kernel.now)):
+            return []
+        content_id, has_ended = self.random.getrandbits(63), Future()
+        self.cluster.copies.sizes[content_id] = spec.size
+        for replica in (
+            replicas := self._provisional.place_output(revision.time, spec.site, content_id, spec.size, ())
+        ):
+            for name, numbers in replica.pieces.items():
+                blocks = dict.fromkeys(numbers, StoredBlock(spec.size, replica.layout.data_count))
+                server, callback = self.cluster.servers[name], functools.partial(handle_reply, replica, name)
+                self.cluster.network.call(self, server, server.write_piece, replica.key, blocks, callback=callback)
+        self.call_later(WRITE_TIMEOUT if replicas else 0.0, has_ended.set_result)
+        await has_ended
+        return replicas
 
     def handle_notice(self, job_id, notice):
         self._require_state()

@@ -191,7 +191,7 @@ class BrokerClient:
     def __init__(self, process):
         self._process = process
         self._leader = None
-        self._revisions = RevisionCache()
+        self.revisions = RevisionCache()
 
     async def call(self, identity, request):
         if not isinstance(request, ChangeRequest):
@@ -199,7 +199,7 @@ class BrokerClient:
         condition = request.condition
         condition.request_id = condition.request_id or self._process.random.randbytes(16).hex()
         while True:
-            revision = self._revisions.get_revision(self._process.kernel.now)
+            revision = self.revisions.get_revision(self._process.kernel.now)
             condition.renew(revision or await self.forward_request(identity, GetRevision()))
             # The network passes objects by reference, and a delayed copy must keep its revision.
             message = msgspec.structs.replace(request, condition=copy.copy(condition))
@@ -221,7 +221,7 @@ class BrokerClient:
             def handle_reply(reply, broker=broker):
                 result, revision = reply if isinstance(reply, tuple) else (reply, None)
                 if revision:
-                    self._revisions.record_revision(process.kernel.now, revision)
+                    self.revisions.record_revision(process.kernel.now, revision)
                 pending.remove(broker)
                 if not isinstance(result, UnavailableError):
                     self._leader = broker

@@ -4,18 +4,22 @@ import contextlib
 import functools
 import math
 
+from msgspec.structs import replace
+
 from costage.model.errors import (
     ConflictError,
     CostageError,
     CostageTimeoutError,
     IntegrityError,
+    SupersededError,
     UnavailableError,
     UploadExpiredError,
 )
 from costage.model.striping.geometry import PAGE_SIZE, count_blocks, get_block_extent
 from costage.model.striping.tags import TAG_SIZE, count_pages
 from costage.protocol.block import PieceKey
-from costage.protocol.upload_api import CommitUpload, ReserveUpload, UploadSpec
+from costage.protocol.conditions import RevisionCache
+from costage.protocol.upload_api import MAX_INLINE_SIZE, CommitUpload, FinishTask, ReserveUpload, UploadSpec
 from costage.transfer.read.parts import WHOLE_BLOCK, Ping, Read
 from costage.transfer.read.planner import ReadPlanner
 from costage.transfer.read.sources import SourceFile, SourceReplica
@@ -26,22 +30,40 @@ from tests.simulation.simulator.servers import list_up_servers, write_replica
 _REFRESH_INTERVAL = 1.0
 _MIN_TICK_DELAY = 0.3
 """Coarser than the real timer, because a blocked read would otherwise take most of the simulation's CPU time."""
+_INLINE_FRACTION = 0.6
+"""The other small saves reserve an upload, as they do after a declined commit."""
+
+
+class AgentClient(BrokerClient):
+    """Sends inline commits through an agent. Their data goes with every call, although a real client soon drops it."""
+
+    async def forward_request(self, identity, request):
+        is_inline = not request.replicas if isinstance(request, CommitUpload) else getattr(request, "commits", ())
+        if not is_inline:
+            return await super().forward_request(identity, request)
+        try:
+            return await self._process.call_agent("commit_inline", identity, request, timeout=6.0)
+        except SupersededError:
+            self.revisions = RevisionCache()
+            raise
 
 
 class Client(Process):
     def handle_start(self):
-        self.broker = BrokerClient(self)
+        self.broker = AgentClient(self)
         round_trips = {site.name: 0.04 for site in self.cluster.config.sites if site.name != self.site}
         self._planner = ReadPlanner(round_trips)
         self._fetches = set()
         self._has_timer = False
 
-    async def call_agent(self, method_name, *arguments):
+    async def call_agent(self, method_name, *arguments, timeout=2.5):
         """Ask the agents in turn, the local one first."""
         for agent in sorted(self.cluster.agents, key=lambda agent: agent.site != self.site):
             with contextlib.suppress(UnavailableError):
                 handler = getattr(agent, method_name)
-                return await self.cluster.network.call(self, agent, handler, *arguments, timeout=2.5, may_repeat=True)
+                return await self.cluster.network.call(
+                    self, agent, handler, *arguments, timeout=timeout, may_repeat=True
+                )
         raise UnavailableError("no agent answers")
 
     async def read_file(self, identity, path, timeout=math.inf):
@@ -143,17 +165,36 @@ class Client(Process):
             self._planner.handle_reply(self.kernel.now, fetch, memoryview(data), tags, 0.0, rate)
         self._execute_commands()
 
+    def _create_commit(self, path, size, is_staged):
+        spec = UploadSpec(f"{self.random.getrandbits(64):x}", path, size, True, self.site, is_staged=is_staged)
+        return CommitUpload(spec, f"adler32:{self.random.getrandbits(32):08x}", True, (), data=b"")
+
     async def save_output(self, identity, path, size, is_staged=False):
+        is_inline = size <= MAX_INLINE_SIZE and self.random.random() < _INLINE_FRACTION
         while True:
-            spec = UploadSpec(f"{self.random.getrandbits(64):x}", path, size, True, self.site, is_staged=is_staged)
+            commit = self._create_commit(path, size, is_staged)
             with contextlib.suppress(UploadExpiredError, UnavailableError):
-                checksum = f"adler32:{self.random.getrandbits(32):08x}"
-                commit = CommitUpload(spec, checksum, True, await self._write_reserved_replicas(identity, spec))
+                if not is_inline:
+                    replicas = await self._write_reserved_replicas(identity, commit.spec)
+                    commit = replace(commit, data=None, replicas=replicas)
                 self.cluster.durability.record_commit_request(commit)
-                output = await self.cluster.names.send_request(self, identity, commit, path, checksum)
+                output = await self.cluster.names.send_request(self, identity, commit, path, commit.checksum)
                 if not is_staged:
                     self.cluster.durability.check_acknowledgement(commit, output)
+                self.cluster.event_counts["inline commit"] += is_inline
                 return output
+            is_inline = False
+
+    async def finish_task_inline(self, identity, task_index, path, size, record_checksum):
+        """Return whether the task has finished."""
+        self.cluster.durability.record_commit_request(commit := self._create_commit(path, size, True))
+        record_checksum(commit.checksum)
+        try:
+            request = FinishTask(task_index, (), commits=(commit,))
+            await self.cluster.names.send_request(self, identity, request, path, commit.checksum)
+        except UploadExpiredError:
+            return False
+        return True
 
     def _start_write(self, reservation, replica, size):
         cluster_map, key = reservation.cluster_map, PieceKey(reservation.content_id, replica.generation)

@@ -188,7 +188,7 @@ class FaultInjector:
 
     async def inject_abandoned_writer(self):
         """A writer exits while its commit is delayed, and another one saves the same name."""
-        cluster, writers = self._cluster, []
+        cluster, writers, request_ids = self._cluster, [], []
         path = f"/outputs/ada/result-{self._random.randrange(3)}"
 
         async def save_output(client, identity):
@@ -205,7 +205,9 @@ class FaultInjector:
             await self._hold_fault(*writers)
 
         def is_first_commit(source, request):
-            return source is writers[0] and isinstance(request, CommitUpload)
+            if isinstance(request, CommitUpload) and request.spec.path == path and not request_ids:
+                request_ids.append(request.condition.request_id)
+            return isinstance(request, CommitUpload) and request.condition.request_id in request_ids
 
         await self._delay_requests(is_first_commit, replace_writer, is_only_copy=True)
 

@@ -1,6 +1,7 @@
 """The workers of one attempt of a job."""
 
 import contextlib
+import functools
 
 from costage.model.errors import CostageError, CostageTimeoutError, UnavailableError
 from costage.model.identity import Identity
@@ -58,7 +59,12 @@ class WorkerGroup(Client):
     async def _finish_task(self, identity, job, index):
         """Each attempt uses another name, so that no attempt hides what an earlier one left."""
         path, is_staged = f"/outputs/{job.user}/{job.job_id}/{index}/part-{self.name}", bool(job.spec.output_globs)
-        output = await self.save_output(identity, path, self.random.randint(0, 9999), is_staged)
+        size, record_checksum = self.random.randint(0, 9999), functools.partial(self.task_checksums.__setitem__, index)
+        is_inline = is_staged and self.random.random() < 0.5
+        if is_inline and await self.finish_task_inline(identity, index, path, size, record_checksum):
+            return ShareResult(index)
+        self.task_checksums.pop(index, None)
+        output = await self.save_output(identity, path, size, is_staged)
         if self.random.random() < 0.1:
             return ShareResult(index, "exit_status", "the command exited with status 1")
         self.task_checksums[index] = output.checksum

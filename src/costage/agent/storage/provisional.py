@@ -13,7 +13,10 @@ from costage.model.records import PROVISIONAL_GENERATION_BASE, Replica
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout, get_stored_size
 from costage.protocol.block import PieceKey
+from costage.protocol.write_receipts import WriteReceipt, sign_receipt
 
+WRITE_TIMEOUT = 3.0
+"""It also bounds the age of the first site's replies when the commit is forwarded."""
 COMMIT_TIMEOUT = 15
 """Covers the age of the agent's latest reply from the broker, the write, and a failover during the commit."""
 MAX_CAPACITY_FRACTION = 0.05
@@ -24,9 +27,23 @@ MAX_SERVER_SIZE = 32 << 20
 
 class ProvisionalReplica(NamedTuple):
     key: PieceKey
+    size: int
     layout: Layout
     pieces: dict[str, list[int]]
     """The block numbers, by server."""
+    synced_servers: set[str]
+
+    def is_sealed(self) -> bool:
+        return self.layout.is_readable(self.key.content_id, self.size, self.pieces.keys() - self.synced_servers)
+
+
+def issue_receipt(content_key: bytes, user: str, replicas: list[ProvisionalReplica]) -> WriteReceipt | None:
+    if not (replicas and all(replica.is_sealed() for replica in replicas)):
+        return None
+    pieces = {
+        each.layout.layout_id: {name: each.pieces[name] for name in sorted(each.synced_servers)} for each in replicas
+    }
+    return sign_receipt(content_key, user, replicas[0].size, WriteReceipt(*replicas[0].key, pieces))
 
 
 class ProvisionalReplicas:
@@ -54,7 +71,7 @@ class ProvisionalReplicas:
             pieces = layout.map_pieces(content_id, size)
             demand = layout.compute_stored_bytes(content_id, size) or dict.fromkeys(pieces, get_stored_size(0))
             if all(self._pending_sizes[name] + each <= self._get_limit(name) for name, each in demand.items()):
-                replicas.append(ProvisionalReplica(key, layout, pieces))
+                replicas.append(ProvisionalReplica(key, size, layout, pieces, set()))
                 demands[key, layout.site] = demand
             else:
                 return []

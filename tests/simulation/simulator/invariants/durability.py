@@ -75,7 +75,8 @@ class DurabilityChecker:
 
     def _check_copies(self, commit, output):
         copies = self._cluster.copies
-        keys = {replica.site: PieceKey(output.content_id, replica.generation) for replica in commit.replicas}
+        replicas = commit.replicas or self._cluster.state.files.list_replicas(output.file_id)
+        keys = {replica.site: PieceKey(output.content_id, replica.generation) for replica in replicas}
         sites = [site for site, key in keys.items() if copies.is_stored(site, key) or copies.detect_loss(site, key)]
         if len(sites) < OUTPUT_SITE_COUNT:
             raise InvariantError("unsafe commit", f"{output} is on disk only at {sites}")
