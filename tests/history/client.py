@@ -43,7 +43,7 @@ def generate_load(scenario, site, files, jobs):
         steps.append(files.copy_output)
     if set(DIRECTORY_INTERFACES) & set(scenario.interfaces):
         steps.append(files.read_directory)
-    steps += [files.read_sparse_ranges, files.reuse_missing_name, jobs.run_digest_job]
+    steps += [files.read_sparse_ranges, files.reuse_missing_name, jobs.run_digest_job, files.write_batch]
     names = [name for name in scenario.interfaces if hasattr(INTERFACES[name], "write_with_timeout")]
     steps += [functools.partial(files.write_with_timeout, name) for name in names]
     repeat_steps(scenario, site, files, [*steps, files.append_line])

@@ -5,10 +5,12 @@ import itertools
 import tempfile
 import time
 from collections import deque
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import costage
+from costage.client.write.batches import upload_small_files
+from costage.client.write.output import upload_file
 from tests.history.content import BLOCK_SIZE, HEADER_SIZE, compute_digest, generate_content, get_size
 from tests.history.interfaces import INTERFACES, AbortedWriteError
 from tests.history.scenario import APPEND_DIRECTORY, BULK_INTERVAL, EDGE_SIZES, LARGE_DATASET, OUTPUT_DIRECTORY
@@ -19,6 +21,8 @@ SHARED_PATHS = [f"{SHARED_DIRECTORY}/output{index}" for index in range(8)]
 MAX_KEPT_COUNT = 300
 MAX_KEPT_SIZE = 30e6
 EXCLUSIVE_INTERVAL = 5.0
+BATCH_INTERVAL = 4.0
+BATCH_COUNT = 4
 COPY_INTERVAL = 2.0
 APPEND_INTERVAL = 30.0
 MAX_REUSED_COUNT = 60
@@ -244,6 +248,28 @@ class FileLoad:
     def adopt_outputs(self):
         """Take over the outputs of this site's previous client, which a fault killed."""
         self._kept_paths.extend(self.list_outputs(self._directory))
+
+    def write_batch(self, generator):
+        """Save several small outputs with one request, as `put -r` does. Then read and remove them."""
+        time.sleep(BATCH_INTERVAL)
+        versions = [self._create_small_version(generator) for _ in range(BATCH_COUNT)]
+        session, directory = self._client.session, f"{OUTPUT_DIRECTORY}/batches"
+        with tempfile.TemporaryDirectory() as local_directory, ExitStack() as stack:
+            files, results = {f"{directory}/{version}": Path(local_directory, version) for version in versions}, []
+            for (path, local_path), version in zip(files.items(), versions, strict=True):
+                local_path.write_bytes(generate_content(version))
+                fields = {"path": path, "version": version, "interface": "python", "is_exclusive": False}
+                results.append(stack.enter_context(self._recorder.record_operation("write", **fields)))
+            try:
+                for path in files.keys() - upload_small_files(session, files, overwrite=False).keys():
+                    upload_file(session, files[path], path)
+            except costage.CostageError as error:
+                for result in results:
+                    result.update(error=type(error).__name__, message=str(error))
+        for path in files:
+            self.read_file(path)
+        for path in list(files)[1:]:
+            self._remove_output(path, "python")
 
     def write_new_output(self, generator):
         """Write under a new name. The oldest outputs are read once more and removed, which bounds the space."""

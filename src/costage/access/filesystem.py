@@ -42,6 +42,7 @@ from costage.client.transfers import (
     map_in_threads,
     run_transfers,
 )
+from costage.client.write.batches import upload_small_files
 from costage.client.write.output import upload_file
 from costage.model.errors import (
     AccessDeniedError,
@@ -166,7 +167,7 @@ def _expand_source_list(
 
 
 def _transfer_files(
-    transfer_file: Callable[..., None], pairs: _Pairs, callback: Callback, cancel_timeout: float
+    transfer_file: Callable[..., None], pairs: _Pairs, callback: Callback, cancel_timeout: float, done_count: int = 0
 ) -> None:
     def transfer_pair(source: str, target: str, on_progress: ProgressCallback) -> None:
         def report_progress(byte_count: int) -> None:
@@ -176,11 +177,13 @@ def _transfer_files(
         with callback.branched(source, target) as file_callback:
             transfer_file(source, target, callback=file_callback, on_progress=report_progress)
 
-    callback.set_size(len(pairs))
+    callback.set_size(done_count + len(pairs))
     # Of several sources with one target, the last must win.
     thread_count = PARALLEL_TRANSFER_COUNT if len(pairs) == len({target for _, target in pairs}) else 1
     transfers = [partial(transfer_pair, *pair) for pair in pairs]
-    run_transfers(transfers, thread_count, lambda file_count, _: callback.absolute_update(file_count), cancel_timeout)
+    run_transfers(
+        transfers, thread_count, lambda count, _: callback.absolute_update(done_count + count), cancel_timeout
+    )
 
 
 def _check_collisions(moves: _Pairs) -> None:
@@ -457,7 +460,29 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
             # fsspec omits the files below a link, and below an unreadable directory, for which `listdir` raises.
             if path not in parents and os.path.isdir(path) and os.listdir(path) and os.path.islink(path):
                 raise UsageError(f"cannot save {path}: it is a link to a directory; put that directory itself")
-        _transfer_files(partial(self.put_file, **options), pairs, callback, UPLOAD_CANCEL_TIMEOUT)
+        unsaved_pairs = self._put_small_files(
+            pairs, callback, overwrite=options.get("mode", "overwrite") == "overwrite"
+        )
+        saved_count = len(pairs) - len(unsaved_pairs)
+        _transfer_files(partial(self.put_file, **options), unsaved_pairs, callback, UPLOAD_CANCEL_TIMEOUT, saved_count)
+
+    def _put_small_files(self, pairs: _Pairs, callback: Callback, *, overwrite: bool) -> _Pairs:
+        """Return the unsaved pairs. Of several sources with one target the last must win, so those get no batch."""
+        files = {self._strip_protocol(target): Path(source) for source, target in pairs}
+        if len(files) < len(pairs) or len(files) <= PARALLEL_TRANSFER_COUNT:
+            return pairs
+        callback.set_size(len(pairs))
+        for path in files:
+            self.invalidate_cache(path)
+        saved_paths = upload_small_files(
+            self._client.session,
+            files,
+            overwrite=overwrite,
+            timeout=self._wait_timeout,
+            on_progress=lambda file_count, _: callback.absolute_update(file_count),
+            cancel_timeout=UPLOAD_CANCEL_TIMEOUT,
+        )
+        return [pair for pair, path in zip(pairs, files, strict=True) if path not in saved_paths]
 
     def copy(
         self,

@@ -139,7 +139,7 @@ class CommitUploads(CommitBatch[list[int | None]], frozen=True):
     """Returns the content id of each output, or None if it was not committed and needs a request of its own."""
 
     def list_subjects(self) -> list[str]:
-        return [get_output_subject(commit.spec.path) for commit in self.commits]
+        return [subject for commit in self.commits for subject in commit.list_subjects()]
 
 
 class FinishTask(CommitBatch[None], frozen=True):

@@ -1,6 +1,7 @@
 """Saves many small local files with one request, and a task's outputs with the request that finishes it."""
 
 import contextlib
+import contextvars
 import functools
 import os
 import secrets
@@ -25,6 +26,7 @@ from costage.protocol.upload_api import (
     MAX_BATCH_COUNT,
     MAX_BATCH_SIZE,
     MAX_INLINE_SIZE,
+    AbortUpload,
     CommitBatch,
     CommitUpload,
     CommitUploads,
@@ -38,6 +40,13 @@ PARALLEL_UPLOAD_COUNT = 8
 LocalFiles = Mapping[str, Path]
 """By the path of its output, each local file."""
 _ReplyT = TypeVar("_ReplyT")
+
+
+def abort_upload(session: Session, spec: UploadSpec) -> None:
+    """Try to free the upload's space, and to supersede its commit if that is still on its way."""
+    with contextlib.suppress(CostageError):
+        # An empty context has no caller check: the abort is also for a caller that has gone.
+        contextvars.Context().run(session.call, AbortUpload(spec.upload_id), timeout=0.5)
 
 
 def _split_batches(files: LocalFiles) -> Iterator[dict[str, Path]]:
@@ -117,8 +126,12 @@ def upload_small_files(
             return
         request, marker_index = CommitUploads(commits=tuple(commits.values())), get_task_index(get_worker_id())
         mark_output(*(marker := (request.commits[0].spec.path, marker_index, "batch")))
-        with contextlib.nullcontext() if is_staged else session.record_refusal():
-            reply = _send_batch(session, request, lambda: report_progress(0), timeout)
+        try:
+            with contextlib.nullcontext() if is_staged else session.record_refusal():
+                reply = _send_batch(session, request, lambda: report_progress(0), timeout)
+        except BaseException:
+            abort_upload(session, request.commits[0].spec)
+            raise
         saved_ids = {path: each for path, each in zip(commits, reply, strict=True) if each is not None}
         remove_own_marker(*marker)
         for path in saved_ids:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import contextvars
 import logging
 import math
 import secrets
@@ -14,6 +13,7 @@ from msgspec.structs import replace
 from costage.client.io_thread import get_io_loop, run_coroutine
 from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT, REFUSAL_ERRORS, Session, current_caller_check
 from costage.client.worker_share import get_run_index, get_task_index, get_worker_id
+from costage.client.write.batches import abort_upload
 from costage.client.write.pools import get_pool
 from costage.client.write.source import FileSource
 from costage.model.errors import (
@@ -36,7 +36,6 @@ from costage.protocol.unfinished_outputs import remove_own_marker, unmark_output
 from costage.protocol.upload_api import (
     INLINE_TIMEOUT,
     MAX_INLINE_SIZE,
-    AbortUpload,
     CheckOutputName,
     CommitUpload,
     OpenUpload,
@@ -158,9 +157,7 @@ class Uploader:
             except UploadExpiredError as error:
                 self._check_deadline(error)
             except BaseException:
-                with contextlib.suppress(CostageError):
-                    # An empty context has no caller check: the abort is also for a caller that has gone.
-                    contextvars.Context().run(self._session.call, AbortUpload(spec.upload_id), timeout=0.5)
+                abort_upload(self._session, spec)
                 raise
 
     def _resolve_commit(self, data: bytes | None = None) -> Output | None:
