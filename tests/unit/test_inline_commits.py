@@ -1,6 +1,7 @@
 """The broker adopts the replicas that an agent has written for an inline commit, or the agent deletes them."""
 
 import itertools
+import random
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from costage.protocol.upload_api import MAX_INLINE_SIZE, CommitUpload, CommitUpl
 from costage.protocol.write_receipts import WriteReceipt, sign_receipt
 from tests.unit.test_broker_storage import CHECKSUM, PATH, SERVICE, USER, Cluster
 
-CONTENT_IDS = itertools.count(1000)
+CONTENT_IDS = map(random.Random(1).getrandbits, itertools.repeat(63))
 
 
 @pytest.fixture
@@ -110,3 +111,16 @@ def test_unadopted_pieces_fill_a_bounded_part_of_each_server(cluster):
     assert not cluster.placements.take_orphans()
     assert len(take_orphan_ids(cluster)) == count
     assert count_placements() > count / 2
+
+
+def test_consecutive_outputs_share_their_servers_and_later_ones_spread():
+    cluster = Cluster(servers_per_site=12)
+    placements = ProvisionalReplicas(cluster.config, cluster.state, ServerIndex(cluster.state))
+
+    def list_servers(times):
+        replicas = [each for now in times for each in placements.place_output(now, "east", next(CONTENT_IDS), 5000, ())]
+        assert len({replica.key.content_id for replica in replicas}) == len(times)
+        return {name for replica in replicas for name in replica.pieces}
+
+    assert len(list_servers([cluster.now] * 100)) == 2 * 3
+    assert len(list_servers([cluster.now + seconds for seconds in range(100)])) == 2 * 12

@@ -114,18 +114,18 @@ class SmallOutputWriter:
         if (actual := (len(commit.data), hasher.get_checksum())) != (spec.size, commit.checksum):
             raise IntegrityError(f"{spec.path}: the size and checksum are {actual}, not {(spec.size, commit.checksum)}")
         spec = replace(spec, upload_id=secrets.token_hex(16))
-        content_id = derive_request_key(self._key, identity.user, spec.upload_id)
+        new_id = derive_request_key(self._key, identity.user, spec.upload_id)
         skipped_sites = [
             *self.full_sites,
             *(site for site, end_time in self._retry_times.items() if now < end_time),
         ]
-        replicas = self._replicas.place_output(revision.time, spec.site, content_id, spec.size, skipped_sites)
+        replicas = self._replicas.place_output(revision.time, spec.site, new_id, spec.size, skipped_sites)
         record = encode_manifest(identity, spec, commit.checksum, commit.is_complete)
         blocks_by_code: dict[tuple[int, int], dict[int, TaggedBlock]] = {}
         for replica in replicas:
             key, layout, pieces = replica.key, replica.layout, replica.pieces
             if (code := (layout.data_count, layout.parity_count)) not in blocks_by_code:
-                blocks_by_code[code] = _encode_blocks(content_id, commit.data, *code)
+                blocks_by_code[code] = _encode_blocks(key.content_id, commit.data, *code)
             for name in pieces.keys() - self._servers.unavailable:
                 blocks = (blocks_by_code[code][number] for number in pieces[name])
                 piece = SmallPiece(key, record, [(each.number, bytes(each.data), each.tags) for each in blocks])

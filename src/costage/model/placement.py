@@ -11,6 +11,8 @@ from costage.model.striping.geometry import Layout
 from costage.model.striping.health import Holding, build_holding, compute_margin, is_recoverable
 
 OUTPUT_SITE_COUNT = 2
+MAX_CONTENT_ID_OFFSET = 1 << 20
+"""An agent may lower the derived content id of a small output by less than this, to choose its rows."""
 
 
 def derive_request_key(content_key: bytes, user: str, request_id: str) -> int:

@@ -197,10 +197,10 @@ class Agent(Process):
         if not (revision := self._broker.revisions.get_revision(self.kernel.now)):
             return []
         content_id, has_ended = self.random.getrandbits(63), Future()
-        self.cluster.copies.sizes[content_id] = spec.size
         for replica in (
             replicas := self._provisional.place_output(revision.time, spec.site, content_id, spec.size, ())
         ):
+            self.cluster.copies.sizes[replica.key.content_id] = spec.size
             for name, numbers in replica.pieces.items():
                 blocks = dict.fromkeys(numbers, StoredBlock(spec.size, replica.layout.data_count))
                 server, callback = self.cluster.servers[name], functools.partial(handle_reply, replica, name)
