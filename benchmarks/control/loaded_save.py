@@ -1,0 +1,66 @@
+"""Save outputs on hard disks that readers keep busy. Print the time of each step, and the median save's time last."""
+
+import argparse
+import statistics
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
+
+import costage
+from benchmarks.disks import cluster
+from benchmarks.disks.readers import run_background_readers
+from costage.client.session import Session
+from costage.model.units import parse_size
+from costage.testbed.tape_content import generate_content
+
+READER_FILE_SIZE = 300 * 10**6
+
+
+def time_saves(count: int, size: int) -> dict[str, list[float]]:
+    """Return the durations of each request type, and of the whole `close`."""
+    durations, call = defaultdict(list), Session.call
+
+    def time_call(session: Session, request: Any, **options: Any) -> Any:
+        started_at = time.monotonic()
+        reply = call(session, request, **options)
+        durations[type(request).__name__].append(time.monotonic() - started_at)
+        return reply
+
+    for path in (f"/outputs/demo/{index}" for index in range(count)):
+        file = costage.open(path, "wb")
+        file.write(content := generate_content(path, 0, size))
+        with patch.object(Session, "call", time_call):
+            started_at = time.monotonic()
+            file.close()
+            durations["close"].append(time.monotonic() - started_at)
+        assert costage.open(path).read() == content, path
+    return dict(durations)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size", type=parse_size, default="15MB")
+    parser.add_argument("--count", type=int, default=20)
+    parser.add_argument("--disk-count", type=int, default=4)
+    parser.add_argument("--reader-count", type=int, default=7, help="each reads 50 MB/s")
+    arguments = parser.parse_args()
+    options = cluster.Options(arguments.disk_count, 1, 0, 0, 1e9, Path(tempfile.gettempdir()), (), (), (), ())
+    dataset = cluster.build_dataset("data", arguments.reader_count, READER_FILE_SIZE)
+    sites = [cluster.build_disk_site(options, name, dataset) for name in (cluster.CACHE_SITE, cluster.OTHER_SITE)]
+    with cluster.start_testbed(options, sites) as testbed:
+        cluster.cache_dataset(testbed, cluster.CACHE_SITE, dataset)
+        with run_background_readers(testbed, dataset) as readers:
+            durations = testbed.run_function(cluster.CACHE_SITE, time_saves, arguments.count, arguments.size)
+    print(f"{readers.format_waits()}; {readers.usage}")
+    for name, times in sorted(durations.items()):
+        print(f"{name}: maximum {max(times):.2f} s, median {statistics.median(times):.2f} s")
+
+
+if __name__ == "__main__":
+    # The functions must be importable by name in the processes at the sites.
+    from benchmarks.control import loaded_save
+
+    loaded_save.main()
