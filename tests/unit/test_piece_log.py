@@ -87,7 +87,7 @@ def test_power_failure_at_any_system_call_keeps_the_acknowledged_pieces(store, t
             assert len(store.write_small_pieces(pieces[start : start + 2])) == 2
             acknowledged += pieces[start : start + 2]
             fail_power()
-    assert len(store._log.read_pieces()) < len(pieces), "no checkpoint has run"
+    assert sum(len(log.read_pieces()) for log in store._logs) < len(pieces), "no checkpoint has run"
     for directory, expected_pieces in failures:
         restarted = PieceStore(directory, CAPACITY)
         assert [read_piece(restarted, piece.key) for piece in expected_pieces] == expected_pieces

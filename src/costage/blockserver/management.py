@@ -44,7 +44,7 @@ class Manager:
         self._dispatcher = dispatcher
         self._site_share = site_share
         self._copier = copier
-        self._committer = GroupCommitter(disk)
+        self.committer = GroupCommitter(disk)
         self._observations = ChangeTracker(secrets.randbits(63), time.monotonic())
         self._deletion_lock = asyncio.Lock()
 
@@ -70,7 +70,7 @@ class Manager:
                 await self._record_observation(keys)
                 return await self._disk.run(self._list_inventory, keys)
             case block_admin.WritePieces(pieces=small_pieces):
-                return await self._committer.write_pieces(small_pieces)
+                return await self.committer.write_pieces(small_pieces)
             case block_admin.DescribePieces(keys):
                 revision = await self._record_observation(keys)
                 described = await self._disk.run(lambda: list(filter(None, map(self._store.describe_piece, keys))))

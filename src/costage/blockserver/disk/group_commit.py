@@ -4,14 +4,18 @@ import asyncio
 import time
 
 from costage.blockserver.disk.driver import Disk
+from costage.blockserver.disk.meter import SEEK_TIME, TRANSFER_RATE
 from costage.blockserver.disk.operations import DiskAccount
-from costage.protocol.block import PieceKey
+from costage.blockserver.disk.store import PendingWrite
+from costage.protocol.block import DiskError, PieceKey
 from costage.protocol.block_admin import SmallPiece
 from costage.protocol.capabilities import RequestClass
 
 MAX_BUSY_FRACTION = 0.25
 """Back-to-back syncs would take all of a hard disk's time at any rate above one piece a seek."""
 MAX_COMMIT_INTERVAL = 0.08
+MAX_LOGGED_SIZE = SEEK_TIME * TRANSFER_RATE
+"""Of a streamed piece. Its second copy takes as long as one of the four seeks that the log saves."""
 
 
 class GroupCommitter:
@@ -31,6 +35,23 @@ class GroupCommitter:
         group += pieces
         stored_keys = await asyncio.shield(task)
         return [piece.key in stored_keys for piece in pieces]
+
+    async def commit_write(self, write: PendingWrite, block_count: int, record: bytes, account: DiskAccount) -> None:
+        """An output's writer waits for its commit, whose five disk commands would each queue behind a reader's run."""
+        disk, store = self._disk, self._disk.store
+        await disk.writeback.finish_write(write)
+        if (
+            record
+            and 0 < write.reserved_bytes <= MAX_LOGGED_SIZE
+            and (piece := await disk.run(store.load_small_piece, write, block_count, record))
+        ):
+            try:
+                is_stored = (await self.write_pieces([piece]))[0]
+            except DiskError:
+                is_stored = False  # The file alone may still fit.
+            if is_stored:
+                return await disk.run(store.discard_write, write)
+        await disk.run(store.commit_write, write, block_count, record, account=account)
 
     async def _commit_group(self, group: list[SmallPiece]) -> set[PieceKey]:
         async with self._lock:

@@ -47,9 +47,6 @@ It must end, because a recovered state may have the replica again, and then fill
 """
 PROBE_INTERVAL = 10.0
 """The page cache can hide a failed disk. A probe takes about five seeks, which is 0.6% of a hard disk's time."""
-MAX_LOG_SIZE = 16 << 20
-CHECKPOINT_DELAY = 30.0
-"""Until a small piece's file is synced, which makes its copy in the log unnecessary."""
 
 _Result = TypeVar("_Result")
 
@@ -116,11 +113,9 @@ class PieceStore:
         self._unsaved_quarantine: dict[PieceKey, set[int]] = {}
         self._reserved_bytes = 0
         self._open_writes = weakref.WeakSet[PendingWrite]()
-        self._log = PieceLog(directory / "small-pieces.log", min(capacity // 100, MAX_LOG_SIZE))
-        self._log_lock = threading.RLock()
-        self._unsynced_keys: set[PieceKey] = set()
-        self._needs_replay = False
-        self._checkpoint_time = math.inf
+        self._logs = [PieceLog(directory / f"piece-log-{index}", capacity) for index in range(2)]
+        """The first takes new pieces."""
+        self._append_lock, self._checkpoint_lock = threading.Lock(), threading.Lock()
         self._write_numbers = itertools.count(secrets.randbits(63))
         # Version 0.1 kept temporary copies of other servers' blocks under `substitutes/`.
         for temporary_directory in (self._incoming_directory, directory / "substitutes"):
@@ -215,6 +210,16 @@ class PieceStore:
         if piece is not incoming:
             self._reclaim_quarantined_space(piece)
 
+    def load_small_piece(self, write: PendingWrite, block_count: int, record: bytes) -> SmallPiece | None:
+        """Return what `commit_write` would store as a new piece. None leaves the write, and any error, to it."""
+        with self._guard_write(write):
+            if not write.file or block_count != write.block_count or write.key in self.inventory:
+                return None
+            _check_page_count(write, write.file.blocks)
+            blocks = list(filter(None, map(write.file.read_block, write.file.blocks)))
+            piece = SmallPiece(write.key, record, [(number, bytes(data), tags) for number, data, tags in blocks])
+            return piece if len(blocks) == block_count else None
+
     def _reclaim_quarantined_space(self, piece: PieceFile) -> None:
         """A repair appends its blocks, and the broker's ledger does not count those that they replace."""
         block_size = sum(get_stored_size(length) for _, length in piece.blocks.values())
@@ -244,17 +249,17 @@ class PieceStore:
         if not pieces:
             return set()
         write = PendingWrite(pieces[0].key)
-        with self._guard_write(write), self._log_lock:
+        with self._guard_write(write):
             self._reserve_space(write, sum(get_stored_size(len(data)) for each in pieces for _, data, _ in each.blocks))
-            if self._log.is_full or self._needs_replay:
+            if self._logs[0].is_full or self._logs[0].needs_replay:
                 self._run_checkpoint()
-            self._log.append_pieces(pieces)
-            self._checkpoint_time = min(self._checkpoint_time, time.monotonic() + CHECKPOINT_DELAY)
-            keys = {piece.key for piece in pieces if self._create_logged_piece(piece)}
+            with self._append_lock:
+                (log := self._logs[0]).append_pieces(pieces)
+                keys = {piece.key for piece in pieces if self._create_logged_piece(log, piece)}
         self.discard_write(write)
         return keys
 
-    def _create_logged_piece(self, piece: SmallPiece) -> bool:
+    def _create_logged_piece(self, log: PieceLog, piece: SmallPiece) -> bool:
         with self._lock_piece(key := piece.key):
             if key in self.inventory or self.has_tombstone(key):
                 return False
@@ -267,11 +272,11 @@ class PieceStore:
             except OSError:
                 os.unlink(self._get_piece_path(key))
                 raise
-            self._unsynced_keys.add(key)
+            log.unsynced_keys.add(key)
             self._update_piece(key, file.get_size())
             return True
 
-    def _replay_piece(self, piece: SmallPiece) -> None:
+    def _replay_piece(self, log: PieceLog, piece: SmallPiece) -> None:
         """Write the file again unless it is intact. One that has further blocks was synced with them."""
         with self._lock_piece(key := piece.key), contextlib.suppress(FileNotFoundError):
             file = PieceFile(self._get_piece_path(key), key)
@@ -281,29 +286,32 @@ class PieceStore:
             if file.blocks.keys() - {number for number, _, _ in piece.blocks} or (
                 is_intact and all(map(file.read_block, file.blocks))
             ):
-                self._unsynced_keys.add(key)
+                log.unsynced_keys.add(key)
                 return
             os.unlink(self._get_piece_path(key))
         self._update_piece(key, None)
-        self._create_logged_piece(piece)
+        self._create_logged_piece(log, piece)
 
     def _run_checkpoint(self) -> None:
-        """Sync the files of the logged pieces, and clear the log. After a failure, the log is replayed first."""
-        with self._log_lock:
-            for piece in self._log.read_pieces() if self._needs_replay else ():
-                self._replay_piece(piece)
-            self._needs_replay = True
-            # With all writes queued, the disk merges them, and the first fsync commits the metadata of all.
-            for operation in (start_writeback, os.fsync):
-                for key in self._unsynced_keys:
-                    with contextlib.suppress(FileNotFoundError):
-                        operation((file := PieceFile(self._get_piece_path(key), key)).descriptor)
-                        del file
-            if self._unsynced_keys:
-                sync_directory(self._pieces_directory)
-            self._log.clear_pieces()
-            self._unsynced_keys.clear()
-            self._needs_replay, self._checkpoint_time = False, math.inf
+        """Clear both logs. Writes continue in one while the files of the other are synced."""
+        with self._checkpoint_lock:
+            self._clear_log(self._logs[1])
+            with self._append_lock:
+                self._logs.reverse()
+            self._clear_log(self._logs[1])
+
+    def _clear_log(self, log: PieceLog) -> None:
+        for piece in log.read_pieces() if log.needs_replay else ():
+            self._replay_piece(log, piece)
+        log.needs_replay = True
+        # With all writes queued, the disk merges them, and the first fsync commits the metadata of all.
+        for operation in (start_writeback, os.fsync):
+            for key in log.unsynced_keys:
+                with contextlib.suppress(FileNotFoundError), open(self._get_piece_path(key), "rb", buffering=0) as file:
+                    operation(file.fileno())
+        if log.unsynced_keys:
+            sync_directory(self._pieces_directory)
+        log.clear_pieces()
 
     def discard_write(self, write: PendingWrite) -> None:
         with self._condition:
@@ -394,7 +402,7 @@ class PieceStore:
                 logger.warning("%s was emptied or replaced; listing it again", self.directory)
                 self._load_directory()
             self._file_system_free_bytes = shutil.disk_usage(self.directory).free
-            if time.monotonic() >= self._checkpoint_time or self._needs_replay:
+            if any(log.needs_checkpoint() for log in self._logs):
                 self._run_checkpoint()
             if is_probe_due:
                 self._probe_writes()
@@ -478,8 +486,9 @@ class PieceStore:
             )
         self.disk_id = label.disk_id
         self._identity = self._read_identity()
-        with self._log_lock:
-            self._needs_replay = True
+        with self._checkpoint_lock:
+            for log in self._logs:
+                log.needs_replay = True
 
     def _read_identity(self) -> tuple[int, int] | None:
         try:

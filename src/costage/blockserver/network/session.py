@@ -13,6 +13,7 @@ from datetime import UTC, datetime
 from OpenSSL import SSL
 
 from costage.blockserver.disk.driver import Disk
+from costage.blockserver.disk.group_commit import GroupCommitter
 from costage.blockserver.disk.store import PendingWrite
 from costage.blockserver.network.channel import Channel
 from costage.blockserver.network.decoder import Decoder
@@ -69,6 +70,7 @@ class ServerContext:
     dispatcher: Dispatcher
     forwarder: Forwarder
     decoder: Decoder
+    committer: GroupCommitter
     handle_management: Callable[[memoryview], Awaitable[bytes]]
 
 
@@ -301,9 +303,7 @@ class ConnectionHandler:
                 self._outbox.send_error(request.request_id, error)
 
     async def _commit_write(self, write: PendingWrite, block_count: int, record: bytes) -> None:
-        await self._disk.writeback.finish_write(write)
-        account = self._outbox.loader.account
-        await self._disk.run(self._disk.store.commit_write, write, block_count, record, account=account)
+        await self._server.committer.commit_write(write, block_count, record, self._outbox.loader.account)
 
     def _discard_write(self, write: PendingWrite) -> asyncio.Future[None]:
         self._disk.writeback.discard_write(write)
