@@ -17,7 +17,7 @@ from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.protocol.block import DiskError, PieceKey
 from costage.protocol.block_admin import SmallPiece
 from tests.block_servers import create_block
-from tests.unit.test_piece_store import check_accounting, fail_calls, get_path, intercept_calls, write_blocks
+from tests.unit.test_piece_store import check_accounting, fail_calls, intercept_calls, write_blocks
 
 CAPACITY = 8 * BLOCK_SIZE
 """The log then holds about five pieces."""
@@ -95,13 +95,11 @@ def test_power_failure_at_any_system_call_keeps_the_acknowledged_pieces(store, t
         check_accounting(restarted)
 
 
-def test_replay_keeps_later_repairs_and_deletions(store):
-    store.write_small_pieces([repaired := create_piece(1), deleted := create_piece(2)])
+def test_replay_keeps_later_repairs(store):
+    store.write_small_pieces([repaired := create_piece(1)])
     write_blocks(store, [create_block(repaired.key, 7, 9000)], repaired.key)
-    store.delete_pieces([deleted.key])
     restarted = PieceStore(store.directory, CAPACITY)
     assert restarted.describe_piece(repaired.key).block_numbers == [0, 7]
-    assert not get_path(restarted, deleted.key).exists()
 
 
 def test_corrupt_deleted_and_existing_pieces_are_not_acknowledged(store):

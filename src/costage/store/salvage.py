@@ -18,7 +18,7 @@ from costage.model.errors import CostageError, IntegrityError, UnavailableError,
 from costage.model.file_table import ReplicaColumns
 from costage.model.id_sets import ContentIndex, Integers
 from costage.model.paths import normalize_path
-from costage.model.placement import derive_request_key
+from costage.model.placement import MAX_CONTENT_ID_OFFSET, derive_request_key
 from costage.model.records import Output, Replica, ReplicaState, UploadManifest
 from costage.model.segments import CANONICAL_CHECKSUM
 from costage.model.state import ClusterState
@@ -58,7 +58,8 @@ def parse_manifest(piece: PieceInfo, content_key: bytes) -> UploadManifest | Non
     with contextlib.suppress(msgspec.DecodeError, UnicodeError, UsageError):
         manifest = msgspec.msgpack.decode(piece.record, type=UploadManifest)
         is_valid = manifest.size >= 0 and CANONICAL_CHECKSUM.fullmatch(manifest.checksum)
-        if is_valid and derive_request_key(content_key, manifest.owner, manifest.upload_id) == piece.key.content_id:
+        offset = derive_request_key(content_key, manifest.owner, manifest.upload_id) - piece.key.content_id
+        if is_valid and 0 <= offset < MAX_CONTENT_ID_OFFSET:
             return replace(manifest, path=normalize_path(manifest.path))
     return None
 

@@ -261,7 +261,7 @@ class PieceStore:
 
     def _create_logged_piece(self, log: PieceLog, piece: SmallPiece) -> bool:
         with self._lock_piece(key := piece.key):
-            if key in self.inventory or self.has_tombstone(key):
+            if key in self.inventory or self._was_deleted(key):
                 return False
             file = PieceFile(self._get_piece_path(key), key, create=True)
             try:
@@ -277,7 +277,10 @@ class PieceStore:
             return True
 
     def _replay_piece(self, log: PieceLog, piece: SmallPiece) -> None:
-        """Write the file again unless it is intact. One that has further blocks was synced with them."""
+        """Write the file again unless it is intact. One that has further blocks was synced with them.
+
+        A deleted piece may return. The audit that follows each start deletes it again.
+        """
         with self._lock_piece(key := piece.key), contextlib.suppress(FileNotFoundError):
             file = PieceFile(self._get_piece_path(key), key)
             # After a failed fsync, the page cache holds what the disk lacks.
@@ -543,8 +546,11 @@ class PieceStore:
         return f"{self._pieces_directory}/{key}"  # `pathlib` would take as long as the system calls.
 
     def _check_deletion(self, write: PendingWrite) -> None:
-        if write.is_deleted or time.monotonic() < self._deletion_times.get(write.key, -math.inf) + DELETION_MEMORY:
+        if write.is_deleted or self._was_deleted(write.key):
             raise PieceDeletedError(f"piece {write.key} was deleted")
+
+    def _was_deleted(self, key: PieceKey) -> bool:
+        return time.monotonic() < self._deletion_times.get(key, -math.inf) + DELETION_MEMORY
 
     def _open_incoming(self, write: PendingWrite) -> PieceFile:
         if write.file is None:
