@@ -6,13 +6,14 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from costage.agent.storage.provisional import COMMIT_TIMEOUT, ProvisionalReplicas
+from costage.agent.storage.provisional import ProvisionalReplicas
 from costage.model.errors import AccessDeniedError, PathExistsError, QuotaExceededError, UploadExpiredError
 from costage.model.placement import ServerIndex
-from costage.model.records import UserPolicy
+from costage.model.records import PROVISIONAL_LIFETIME, UserPolicy
 from costage.protocol.admin_api import SetDraining
 from costage.protocol.upload_api import MAX_INLINE_SIZE, CommitUpload, CommitUploads, UploadSpec
 from costage.protocol.write_receipts import WriteReceipt, sign_receipt
+from costage.store.recovery import begin_recovery
 from tests.unit.test_broker_storage import CHECKSUM, PATH, SERVICE, USER, Cluster
 
 CONTENT_IDS = map(random.Random(1).getrandbits, itertools.repeat(63))
@@ -34,7 +35,7 @@ def write_output(cluster, path=PATH, size=5000, overwrite=False, select_pieces=l
 
 
 def take_orphan_ids(cluster):
-    cluster.state.time = cluster.now + COMMIT_TIMEOUT
+    cluster.state.time = cluster.now + PROVISIONAL_LIFETIME
     return {key.content_id for keys in cluster.placements.take_orphans().values() for key in keys}
 
 
@@ -63,12 +64,12 @@ def test_commit_is_declined_unless_both_replicas_count_now(cluster, cause):
     commit = write_output(cluster, select_pieces=selections.get(cause, dict))
     names = tuple(name for pieces in commit.write_receipt.pieces.values() for name in pieces if "east" in name)
     if cause == "deadline":
-        cluster.advance_time(COMMIT_TIMEOUT)
+        cluster.advance_time(PROVISIONAL_LIFETIME)
     elif cause == "drain":
         cluster.call(SetDraining(names[:1], True), SERVICE)
     elif cause == "unreachable":
         cluster.stopped.update(names)
-        cluster.advance_time(COMMIT_TIMEOUT - 2)
+        cluster.advance_time(PROVISIONAL_LIFETIME - 2)
     elif cause == "full":
         cluster.core.context.apply(UserPolicy(USER.user, output_quota=10**12))
         cluster.core.context.space.output_footprints["east"] = 10**10
@@ -76,6 +77,21 @@ def test_commit_is_declined_unless_both_replicas_count_now(cluster, cause):
         cluster.send_request(commit)
     assert not cluster.state.outputs and not list(cluster.state.files.iterate_replicas())
     assert take_orphan_ids(cluster) == {commit.write_receipt.content_id}
+
+
+def test_recovery_tells_earlier_writes_from_later_ones(cluster):
+    earlier = write_output(cluster)
+    cluster.advance_time(2)
+    begin_recovery(cluster.state, 2, cluster.now)
+    later = write_output(cluster)
+    assert [cluster.state.is_generation_lost(each.write_receipt.generation) for each in (earlier, later)] == [
+        True,
+        False,
+    ]
+    with pytest.raises(UploadExpiredError):
+        cluster.send_request(earlier)
+    cluster.send_request(later)
+    assert not take_orphan_ids(cluster)
 
 
 def test_receipt_needs_an_agents_signature(cluster):

@@ -10,9 +10,10 @@ import msgspec
 from costage.model.striping.geometry import Layout
 
 PROVISIONAL_GENERATION_BASE = 1 << 62
-"""The broker numbers generations from 1. Earlier releases wrote small outputs before the broker heard of them; the
-generation of such a replica is this base plus the Unix second from which the broker refused its commit."""
-PROVISIONAL_LIFETIME = 60
+"""The broker numbers generations from 1. An agent writes a small output before the broker hears of it; the generation
+of such a replica is this base plus the Unix second from which the broker refuses its commit."""
+PROVISIONAL_LIFETIME = 15
+"""Covers the age of the agent's latest reply from the broker, the write, and a failover during the commit."""
 
 
 def compute_provisional_generation(issued_at: float) -> int:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from costage.model.config import ClusterConfig
 from costage.model.placement import MAX_CONTENT_ID_OFFSET, OUTPUT_SITE_COUNT, ServerIndex
-from costage.model.records import PROVISIONAL_GENERATION_BASE, Replica
+from costage.model.records import PROVISIONAL_GENERATION_BASE, Replica, compute_provisional_generation
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout, get_stored_size
 from costage.protocol.block import PieceKey
@@ -18,8 +18,6 @@ from costage.protocol.write_receipts import WriteReceipt, sign_receipt
 
 WRITE_TIMEOUT = 3.0
 """It also bounds the age of the first site's replies when the commit is forwarded."""
-COMMIT_TIMEOUT = 15
-"""Covers the age of the agent's latest reply from the broker, the write, and a failover during the commit."""
 MAX_CAPACITY_FRACTION = 0.05
 """The part of a server that all agents together may fill without the broker. A server accepts twice that excess."""
 MAX_SERVER_SIZE = 32 << 20
@@ -78,7 +76,7 @@ class ProvisionalReplicas:
         layouts = [layout for layout in layouts if layout.site not in skipped_sites][:OUTPUT_SITE_COUNT]
         offset = (new_id - self._group_id) % math.lcm(*(len(layout.rows) for layout in layouts))
         content_id = new_id - offset if offset < min(new_id, MAX_CONTENT_ID_OFFSET) else new_id
-        key = PieceKey(content_id, PROVISIONAL_GENERATION_BASE + int(broker_time) + COMMIT_TIMEOUT)
+        key = PieceKey(content_id, compute_provisional_generation(broker_time))
         replicas = [ProvisionalReplica(key, size, each, each.map_pieces(content_id, size), set()) for each in layouts]
         demands = {
             (key, each.layout.site): each.layout.compute_stored_bytes(content_id, size)

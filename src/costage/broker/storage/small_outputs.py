@@ -29,6 +29,8 @@ def derive_replicas(
     content_id, generation = receipt.content_id, receipt.generation
     if now >= generation - PROVISIONAL_GENERATION_BASE:
         raise UploadExpiredError(f"{path}: the commit has missed its deadline, so its pieces may have been deleted")
+    if context.state.is_generation_under_recovery(generation):
+        raise UploadExpiredError(f"{path}: the output was written before the control state was restored")
     replicas = []
     for layout_id, stored_pieces in receipt.pieces.items():
         layout = context.state.layouts.get(layout_id)
