@@ -75,7 +75,9 @@ class Scenario:
 
 
 @pytest.fixture
-def scenario(create_cluster):
+def scenario(create_cluster, monkeypatch):
+    # The tests require the job to complete, which must not depend on a draw.
+    monkeypatch.setattr("tests.simulation.simulator.workers.EXIT_FAILURE_PROBABILITY", 0.0)
     return Scenario(create_cluster)
 
 

@@ -13,6 +13,7 @@ from costage.protocol.upload_api import FinishTask
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.kernel import Task
 
+EXIT_FAILURE_PROBABILITY = 0.1
 _STARVATION_TIMEOUT = 5.0
 _STARVATION_NOTICE = Notice(NoticeKind.REVOKED, "starved", f"a worker waited {_STARVATION_TIMEOUT} s for data")
 
@@ -65,7 +66,7 @@ class WorkerGroup(Client):
             return ShareResult(index)
         self.task_checksums.pop(index, None)
         output = await self.save_output(identity, path, size, is_staged)
-        if self.random.random() < 0.1:
+        if self.random.random() < EXIT_FAILURE_PROBABILITY:
             return ShareResult(index, "exit_status", "the command exited with status 1")
         self.task_checksums[index] = output.checksum
         if is_staged:
