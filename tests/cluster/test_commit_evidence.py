@@ -56,10 +56,11 @@ def test_refused_small_save_leaves_no_pieces(testbed):
         with pytest.raises(FileExistsError):
             loser.close()
         loser.abort()
+        return costage.Client().stat("/outputs/demo/exclusive").content_id
 
-    content_count = len(count_sites_by_content(testbed))
-    testbed.run_function("east", lose_race)
-    wait_until(lambda: len(count_sites_by_content(testbed)) == content_count + 1)
+    earlier_ids = set(count_sites_by_content(testbed))
+    content_id = testbed.run_function("east", lose_race)
+    wait_until(lambda: set(count_sites_by_content(testbed)) - earlier_ids == {content_id})
 
 
 def list_new_pieces(testbed, site, earlier_pieces=()):
