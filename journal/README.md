@@ -113,6 +113,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [tape-faults](tape-faults.md) | Telling a fault of the tape service from a fault of a file |
 | [tape-libraries](tape-libraries.md) | Feeding a tape library that orders its own reads |
 | [tape-limits](tape-limits.md) | What no mover can decide, the remaining second reads, and the mocks' sources |
+| [standard-output](standard-output.md) | A copy of the journal at a second site, in place of tiny outputs |
 | [task-contract](task-contract.md) | Private task directories, and the return of their files |
 | [timeouts-across-failovers](timeouts-across-failovers.md) | Timeouts across failovers |
 | [test-scheduling](test-scheduling.md) | Running the tests without false failures |

@@ -120,9 +120,15 @@ def test_missing_logs_of_a_failed_job_are_an_error(run_script, run_costage):
         assert result.returncode == 1 and "logs of attempt 0 are missing" in result.stderr
 
 
-def test_missing_logs_of_a_completed_job_are_an_error(run_script, run_costage):
+def test_logs_of_a_completed_job_come_from_a_second_site_and_are_otherwise_an_error(testbed, run_script, run_costage):
     job_id = run_script(JOB_DIRECTORY_SCRIPT, "--wait", verb="submit").stdout.strip()
-    shutil.rmtree(run_costage("logs", job_id).stdout.strip())
+    expected = run_costage("logs", job_id).stdout
+    shutil.rmtree(path := Path(expected.strip()))
+    result = run_costage("logs", job_id)
+    assert (result.returncode, result.stdout) == (0, expected)
+    [copy_path] = testbed.directory.glob(f"data/agent-*/jobs/copies/{path.name}")
+    assert not copy_path.is_relative_to(path.parent)
+    shutil.rmtree(copy_path)
     result = run_costage("logs", job_id)
     assert result.returncode == 1 and "1 of 1 tasks are missing" in result.stderr
 

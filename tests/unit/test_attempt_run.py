@@ -11,6 +11,7 @@ from costage.agent.compute import journal, records
 from costage.agent.compute.attempt_run import AttemptRun, PilotConnection
 from costage.agent.compute.backend import PilotStatus, Submission
 from costage.agent.compute.directories import AttemptDirectory
+from costage.agent.compute.journal_copies import CopyStore, JournalCopier
 from costage.model.jobs import RevokePolicy, TaskGrant
 from costage.model.tasks import encode_task_set
 from costage.protocol import pilot_api as api
@@ -26,13 +27,14 @@ TIMEOUT = 60
 class Agent:
     """A real `AttemptRun`. Its backend and its pilot record the journal that each effect finds on the disk."""
 
-    def __init__(self, path):
+    def __init__(self, path, copier=None):
         self.directory = AttemptDirectory(path)
         self.requests, self.frames, self.cancellation = asyncio.Queue(), asyncio.Queue(), asyncio.Event()
         self.session = PilotSession("attempt", 0, "instance")
         self.connection = PilotConnection(0, False, self.receive_frame, Mock())
         owner = Mock(grace_period=TIMEOUT, start_pilots=self.start_pilots, get_token=str, is_isolated=bool)
         owner.configure_mock(get_grant=lambda: TaskGrant(1, 1, 1, TASKS), get_heartbeat_period=lambda: 1)
+        owner.copier = copier or JournalCopier([], None)
         owner.get_client_files.return_value = owner.locate_tasks.return_value = None
         backend = Mock(watch_pilots=self.watch_pilots, cancel_pilots=lambda *_: self.cancellation.set())
         self.run = AttemptRun(self.directory, backend, owner)
@@ -90,6 +92,39 @@ async def test_submissions_tasks_and_acknowledgements_follow_their_records(journ
         assert agent.session.acknowledged_count == event_count
         agent.run.kill_pilots()
         await agent.task
+
+
+@pytest.mark.parametrize("restarts_agent", [False, True])
+async def test_success_is_acknowledged_once_another_site_has_the_standard_output(
+    tmp_path, journal_path, restarts_agent
+):
+    async def send_request(address, request):
+        has_request.set()
+        await may_reply.wait()
+        return store.save_parts(request.parts)
+
+    (path := tmp_path / "1-0-0").mkdir()
+    journal_path.rename(path / "journal")
+    store, has_request, may_reply = CopyStore(tmp_path / "copies"), asyncio.Event(), asyncio.Event()
+    copy_task = asyncio.create_task((copier := JournalCopier(["west"], send_request)).run_forever())
+    async with asyncio.timeout(TIMEOUT):
+        await (agent := Agent(path, copier)).join_pilot()
+        event_count, session = agent.report_success(), agent.session
+        await has_request.wait()
+        if restarts_agent:
+            agent.task.cancel()
+            agent.connection.send_frame = Mock()
+            (agent := Agent(path, copier)).session = session
+            agent.run.add_connection(session.build_hello(), agent.connection)
+            await agent.frames.get()
+        assert session.acknowledged_count == 0
+        may_reply.set()
+        while session.acknowledged_count < event_count:
+            await agent.frames.get()
+        assert b"result" in (store.root / "1-0-0/journal").read_bytes()
+        agent.run.kill_pilots()
+        await agent.task
+    copy_task.cancel()
 
 
 @pytest.mark.parametrize("remove_records", [os.unlink, lambda path: os.truncate(path, 0)], ids=["removed", "truncated"])

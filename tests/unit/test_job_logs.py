@@ -2,6 +2,7 @@
 
 import itertools
 import os
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -87,6 +88,36 @@ def test_exclusion_leaves_the_logs_of_the_other_tasks(tmp_path, final_site):
 def test_excluded_task_does_not_hide_a_missing_log(tmp_path):
     with pytest.raises(UnavailableError, match="1 of 1 tasks are missing"):
         read_completed_logs(tmp_path, [("west", {0, 1}, [1]), ("west", set(), [])], "west", (1,))
+
+
+@pytest.mark.parametrize("reply_count", range(5))
+def test_copies_continue_the_output_of_a_site_that_fails_between_two_replies(tmp_path, monkeypatch, reply_count):
+    """West has a copy from before task 1 succeeded, and north a whole one."""
+    monkeypatch.setattr(logs, "MAX_REPLY_SIZE", 1)
+    events = [
+        *map(TaskStarted, range(2)),
+        *(LogWritten(index, "stdout", part) for part in (b"a", b"b") for index in range(2)),
+    ]
+    events += map(TaskSucceeded, range(2))
+    site_events, reply_numbers = {"east": events, "west": events[:-1], "north": events}, itertools.count()
+    directories = {site: append_events(tmp_path / site / "0", each) for site, each in site_events.items()}
+    view = Mock(id=1, kind=JobKind.COMPUTE, state=JobState.COMPLETED, site="east", attempt=0)
+    view.configure_mock(task_count=2, excluded_task_count=0)
+
+    def handle_request(request, timeout=None, site=None):
+        if isinstance(request, GetJob):
+            return view
+        if site == "east" and next(reply_numbers) >= reply_count:
+            raise UnavailableError("no reply")
+        assert request.reads_copies == (site != "east")
+        return read_logs({0: LogSource(directories[site])}, request, True, {0: 0, 1: 0})
+
+    sites = [SimpleNamespace(name=name, site=name, slots=1) for name in directories]
+    session = Mock(call=handle_request, config=Mock(grace_period=1, sites=sites, agents=sites))
+    chunks = list(jobs.Job(session, view).read_logs())
+    assert [b"".join(chunk.data for chunk in chunks if chunk.process_index == index) for index in range(2)] == [
+        b"ab"
+    ] * 2
 
 
 @pytest.mark.parametrize("prefix_lines", [False, True])

@@ -52,7 +52,9 @@ def run_agent_until(directory, state, condition, *, had_old_disk=False, launch_a
     async def run_agent():
         follower = Mock(state=state, had_old_disk=had_old_disk, has_caught_up=AsyncMock())
         process = Mock(site="east", data_directory=directory)
-        job_runner = runner.JobRunner(Mock(grace_period=60), directory, process, follower, Mock(), Mock(), Mock())
+        job_runner = runner.JobRunner(
+            Mock(grace_period=60, agents=()), directory, process, follower, Mock(), Mock(), Mock()
+        )
         job_runner._launch_attempt, job_runner.issue_job_token = launch_attempt, Mock(return_value="token")
         task = asyncio.create_task(job_runner.run_forever())
         async with asyncio.timeout(60):

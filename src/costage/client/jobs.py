@@ -7,6 +7,8 @@ from collections.abc import Callable, Generator, Iterator
 from types import TracebackType
 from typing import Self, Unpack
 
+from msgspec.structs import replace
+
 from costage.client.counters import remove_counter_directory
 from costage.client.job_spec import DatasetArgument, RetryOptions, build_resource_changes, normalize_dataset
 from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
@@ -116,6 +118,14 @@ class Job:
 
         Raises UnavailableError if some of a completed job's output is missing, or that of the failed tasks.
         """
+        # A copy at another site repeats what the job's own site has delivered before its failure.
+        delivered_sizes: dict[str, int] = {}
+        for chunk in self._iterate_log_chunks(follow):
+            if (new_size := chunk.end_offset - delivered_sizes.get(chunk.log_name, 0)) > 0:
+                delivered_sizes[chunk.log_name] = chunk.end_offset
+                yield replace(chunk, data=chunk.data[-new_size:])
+
+    def _iterate_log_chunks(self, follow: bool) -> Iterator[LogChunk]:
         cursors: dict[str, LogCursor] = {}
         for status in self.watch_status(interval=0.25) if follow else [self.get_status()]:
             if follow and not status.state.is_final and _has_logs(status) and status.site != ANY_SITE:
@@ -162,23 +172,35 @@ class Job:
         indexes: frozenset[int] = frozenset()
         task_count = status.task_count - status.excluded_task_count
         cause = "their job directory was removed"
-        for site in self._list_compute_sites(status, includes_closed=True):
+        sources = [(site, False) for site in self._list_compute_sites(status, includes_closed=True)]
+        failed_sites = set()
+        for site, reads_copies in [*sources, *((agent.site, True) for agent in self._session.config.agents)]:
             try:
-                logs = yield from self._read_final_logs(site, cursors, indexes)
-                indexes |= logs.completed_indexes
+                if site not in failed_sites:
+                    logs = yield from self._read_final_logs(
+                        site, {} if reads_copies else cursors, indexes, reads_copies
+                    )
+                    indexes |= logs.completed_indexes
             except UnavailableError as error:
                 cause = str(error)
+                failed_sites.add(site)
             if len(indexes) >= task_count:
                 return
         raise UnavailableError(f"the logs of {task_count - len(indexes)} of {task_count} tasks are missing: {cause}")
 
     def _read_final_logs(
-        self, site: str, cursors: dict[str, LogCursor], excluded_indexes: frozenset[int] = frozenset()
+        self,
+        site: str,
+        cursors: dict[str, LogCursor],
+        excluded_indexes: frozenset[int] = frozenset(),
+        reads_copies: bool = False,
     ) -> Generator[LogChunk, None, Logs]:
         # The workers of a cancelled or revoked job may write until their grace period ends.
         deadline = time.monotonic() + self._session.config.grace_period + LOG_POLL_TIMEOUT
         while True:
-            logs = yield from self._read_site_logs(site, cursors, LOG_POLL_TIMEOUT, excluded_indexes)
+            logs = yield from self._read_site_logs(
+                site, cursors, LOG_POLL_TIMEOUT, excluded_indexes, None, reads_copies
+            )
             if logs.is_finished or time.monotonic() >= deadline:
                 return logs
 
@@ -189,12 +211,15 @@ class Job:
         wait_seconds: float = 0.0,
         excluded_indexes: frozenset[int] = frozenset(),
         attempt: int | None = None,
+        reads_copies: bool = False,
     ) -> Generator[LogChunk, None, Logs]:
         """Yield chunks and advance the site's cursor until none arrives in time. Return the last reply."""
         if all(each.name != site for each in self._session.config.sites):
             raise UnavailableError(f"the site {site} of job {self.id} is not in the configuration")
         while True:
-            request = ReadLogs(self.id, cursors.get(site, LogCursor()), wait_seconds, excluded_indexes, attempt)
+            request = ReadLogs(
+                self.id, cursors.get(site, LogCursor()), wait_seconds, excluded_indexes, attempt, reads_copies
+            )
             logs = self._session.call(request, site=site)
             cursors[site] = logs.cursor
             yield from logs.chunks

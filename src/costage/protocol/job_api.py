@@ -184,3 +184,5 @@ class ReadLogs(Request[Logs], frozen=True):
     excluded_indexes: frozenset[int] = frozenset()
     attempt: int | None = None
     """None selects the last run of each task."""
+    reads_copies: bool = False
+    """Read the copies of other sites' journals, in place of this site's own."""

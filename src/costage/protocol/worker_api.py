@@ -69,6 +69,18 @@ class ConfirmReaders(Request[list[ReaderState]], frozen=True):
     job_id: int
 
 
+class JournalPart(msgspec.Struct, frozen=True, array_like=True):
+    attempt_name: str
+    offset: int
+    data: bytes
+
+
+class CopyJournals(Request[list[int]], frozen=True):
+    """Sent by one agent to another. The reply has, for each part, the offset at which the sender continues."""
+
+    parts: list[JournalPart]
+
+
 class ReportNotice(Request[None], frozen=True):
     """A worker's meter has issued `notice`. The agent fsyncs it before it replies."""
 

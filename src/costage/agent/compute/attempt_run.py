@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import time
@@ -16,6 +17,7 @@ from costage.agent.compute import journal, records
 from costage.agent.compute.backend import ComputeBackend, PilotGroup, PilotStatus, Submission
 from costage.agent.compute.directories import AttemptDirectory, LaunchRecord
 from costage.agent.compute.dispatcher import Dispatcher, Effects
+from costage.agent.compute.journal_copies import JournalCopier, JournalCopy
 from costage.agent.compute.progress import JobProgress
 from costage.model.errors import IntegrityError, UnavailableError
 from costage.model.jobs import NOTICE_PERIOD, Notice, TaskGrant, WorkerUsage
@@ -35,6 +37,7 @@ class RunOwner(Protocol):
     """What a run needs to know of its job, and tells about it."""
 
     grace_period: float
+    copier: JournalCopier
 
     def get_grant(self) -> TaskGrant | None: ...
 
@@ -114,6 +117,11 @@ class AttemptRun:
         self._is_journal_lost = False
         self._usages: tuple[WorkerUsage, ...] = ()
         self._stop_task: asyncio.Task[None] | None = None
+        self._copy = JournalCopy(directory.journal_path)
+        self._success_counts = 0, 0
+        """The dispatcher's two counts, as of the latest request for a copy."""
+        self._required_copy_size = 0
+        """The part of the journal that has the standard output of every task that has succeeded."""
 
     async def run_pilots(self) -> None:
         """Return once no pilot is left, and none will start."""
@@ -181,6 +189,7 @@ class AttemptRun:
     async def _apply_effects(self) -> bool:
         """Return whether the attempt has ended."""
         effects, has_ended = self.dispatcher.take_effects(), self.dispatcher.has_ended()
+        success_counts = self.dispatcher.success_count, self.dispatcher.printed_success_count
         if has_ended:
             self._usages = self.dispatcher.sum_usages()
         self._report_progress()
@@ -190,14 +199,37 @@ class AttemptRun:
         is_saved = not self._is_journal_lost and (not effects.new_records or await self._save_records(effects))
         self._unsaved_size -= saved_size
         self.has_room.set()
-        for rank, frame in effects.frames.items():
-            if is_saved and (connection := self._connections.get(rank)):
-                self._send_frame(connection, frame)
+        if is_saved and (effects.new_records or effects.frames):
+            self._send_frames(effects.frames, success_counts)
         for request in effects.requests:
             self._tasks.create_task(self._submit_pilots(request))
         for group, ranks in self.dispatcher.list_groups(effects.cancelled_ranks).items():
             self._backend.cancel_pilots(group, ranks)
         return has_ended
+
+    def _send_frames(self, frames: dict[int, api.AgentFrame], success_counts: tuple[int, int]) -> None:
+        """An acknowledgement lets a task commit, so it waits until its standard output is at a second site."""
+        copier, previous_counts, self._success_counts = self._owner.copier, self._success_counts, success_counts
+        if self.dispatcher.is_sealed:
+            self._required_copy_size = 0  # The journal may be older than its copy.
+        elif success_counts != previous_counts:
+            copier.request_copy(self._copy, self._journal.size)
+            if success_counts[1] > previous_counts[1]:
+                self._required_copy_size = self._journal.size
+        must_wait = self._required_copy_size > self._copy.copied_size and copier.has_reachable_peer()
+        for rank, frame in frames.items():
+            connection = self._connections.get(rank)
+            if connection and (frame.commands or not (must_wait and connection.settings)):
+                self._send_frame(connection, replace(frame, event_count=0) if must_wait else frame)
+        if must_wait and frames:
+            event_counts = {rank: frame.event_count for rank, frame in frames.items()}
+            send_counts = functools.partial(self._send_acknowledgements, event_counts)
+            copier.request_copy(self._copy, self._required_copy_size, send_counts)
+
+    def _send_acknowledgements(self, event_counts: dict[int, int]) -> None:
+        for rank, event_count in event_counts.items():
+            if (connection := self._connections.get(rank)) and connection.settings and not self._is_journal_lost:
+                self._send_frame(connection, api.AgentFrame(event_count))
 
     async def _save_records(self, effects: Effects) -> bool:
         data = journal.encode_records(effects.new_records)

@@ -91,6 +91,9 @@ class Dispatcher:
         self.is_sealed = False
         self.committing_indexes: set[int] = set()
         """The tasks that have begun their commit, and so may have returned files whatever their result is."""
+        self.success_count = self.printed_success_count = 0
+        """Of `TaskSucceeded` events: all, and those of tasks with standard output."""
+        self._printing_indexes: set[int] = set()
         self.notices: list[Notice] = []
         """The shell takes them. A warning of the dispatcher's own has no rate yet."""
         self._pilots: dict[int, _Pilot] = {}
@@ -444,8 +447,12 @@ class Dispatcher:
                 self.tasks.record_return(index)
             case api.TaskExited(index):
                 self.tasks.record_exit(index)
+            case api.LogWritten(index, "stdout"):
+                self._printing_indexes.add(index)
             case api.TaskSucceeded(index):
                 self.committing_indexes.add(index)
+                self.success_count += 1
+                self.printed_success_count += index in self._printing_indexes
             case api.TaskEnded(result):
                 pilot.task_indexes.remove(result.index)
                 self.tasks.record_result(result)

@@ -1,6 +1,7 @@
 """The handlers of workers' requests and of log reads."""
 
 import asyncio
+import functools
 import time
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from costage.protocol.rpc_server import RequestHandler, current_token, current_t
 from costage.protocol.tokens import get_token_expiry
 from costage.protocol.worker_api import (
     ConfirmReaders,
+    CopyJournals,
     IssueJobToken,
     ReaderState,
     ReportGatewayUse,
@@ -53,6 +55,7 @@ class SiteJobRequests:
             ReportGatewayUse: self._report_gateway_use,
             IssueJobToken: self._issue_job_token,
             ReadLogs: self._read_logs,
+            CopyJournals: self._save_journal_parts,
         }
 
     def _find_job(self, job_id: int) -> tuple[Job, JobStatus] | None:
@@ -169,10 +172,16 @@ class SiteJobRequests:
         retry_id = self._state.job_statuses[job.job_id].retry_id
         return self._runner.issue_job_token(job, plan.attempt, retry_id, scopes_expire_at)
 
+    async def _save_journal_parts(self, identity: Identity, request: CopyJournals) -> list[int]:
+        identity.require_service()
+        return await asyncio.to_thread(self._runner.copy_store.save_parts, request.parts)
+
     async def _read_logs(self, identity: Identity, request: ReadLogs) -> Logs:
         deadline = compute_poll_deadline(request.wait_seconds)
         identity.require_jobs("read", (await self._get_started_job(request.job_id)).user)
-        if request.wait_seconds > 0 and not request.cursor.end_offsets:
+        if request.reads_copies:
+            await self._require_completion(request.job_id)
+        elif request.wait_seconds > 0 and not request.cursor.end_offsets:
             await self._wait_for_logs(request, deadline)
         while found := self._find_job(request.job_id):
             job, status = found
@@ -182,15 +191,29 @@ class SiteJobRequests:
                 raise UsageError(f"invalid attempt {request.attempt}: job {job.job_id} has 0 to {status.attempt}")
             is_completed = status.state is JobState.COMPLETED and request.attempt is None
             counted_attempts = find_counted_attempts(job, status) if is_completed else None
-            sources = self._runner.list_log_sources(job, attempts)
+            list_sources = functools.partial(
+                self._runner.list_log_sources, job, attempts, reads_copies=request.reads_copies
+            )
+            sources = list_sources()
             logs = await asyncio.to_thread(read_logs, sources, request, has_ended, counted_attempts)
             if logs.chunks or logs.is_finished or (not has_ended and asyncio.get_running_loop().time() >= deadline):
                 return logs
             request = replace(request, cursor=logs.cursor)
-            has_changed = (found, sources) != (self._find_job(job.job_id), self._runner.list_log_sources(job, attempts))
+            has_changed = (found, sources) != (self._find_job(job.job_id), list_sources())
             if not (has_changed or has_ended or await self._runner.log_wakeups.wait_for_keys([job.job_id], deadline)):
                 return logs
         return Logs([], is_finished=True, cursor=request.cursor)
+
+    async def _require_completion(self, job_id: int) -> None:
+        """Only a completed job's record tells which runs in a copy count."""
+
+        def is_completed() -> bool:
+            return (found := self._find_job(job_id)) is not None and found[1].state is JobState.COMPLETED
+
+        if not is_completed():
+            await self._follower.synchronize(PEER_TIMEOUT)
+        if not is_completed():
+            raise UsageError(f"job {job_id} has not completed, so the copies of its logs are not final")
 
     async def _wait_for_logs(self, request: ReadLogs, deadline: float) -> None:
         """Return at once unless the follower has caught up with a running attempt before."""

@@ -21,6 +21,7 @@ from costage.agent.compute.backend import BackendOptions, ComputeBackend, Interr
 from costage.agent.compute.client_files import ClientFileCache
 from costage.agent.compute.directories import AttemptDirectory, LaunchRecord
 from costage.agent.compute.htcondor import HTCondorBackend, HTCondorOptions
+from costage.agent.compute.journal_copies import REQUEST_TIMEOUT, CopyStore, JournalCopier
 from costage.agent.compute.launch import build_launch_record, build_opening, list_first_paths
 from costage.agent.compute.local import LocalBackend, LocalOptions
 from costage.agent.compute.logs import LogSource
@@ -100,6 +101,12 @@ class JobRunner:
         self.backend, root = create_backend(config.get_site(process.site))
         self._root = Path(root or Path(process.data_directory, "jobs")).absolute()
         self._root.mkdir(parents=True, exist_ok=True)
+        self.copy_store = CopyStore(self._root / "copies")
+        peers = sorted(config.agents, key=lambda agent: config.get_distance(process.site, agent.site))
+        self.copier = JournalCopier(
+            [agent.address for agent in peers if agent.site != process.site],
+            lambda address, request: follower.peers.client.call(address, request, timeout=REQUEST_TIMEOUT),
+        )
         self._store = AttemptStore(Path(process.data_directory, "attempts-v1.sqlite"))
         self._save_lock = asyncio.Lock()
         self._tasks = asyncio.TaskGroup()
@@ -195,15 +202,26 @@ class JobRunner:
         elif job_id in self._active:
             raise UnavailableError(f"the agent of {self.site} has not loaded job {job_id} yet")
 
-    def list_log_sources(self, job: Job, attempts: Iterable[int]) -> dict[int, LogSource]:
-        sources = {attempt: LogSource(self.get_directory(job, attempt)) for attempt in attempts}
-        if (run := self._runs.get(job.job_id)) and (attempt := self._active[job.job_id].attempt) in sources:
+    def list_log_sources(
+        self, job: Job, attempts: Iterable[int], *, reads_copies: bool = False
+    ) -> dict[int, LogSource]:
+        root = self.copy_store.root if reads_copies else self._root
+        sources = {
+            attempt: LogSource(directories.get_attempt_directory(root, job.job_id, job.submitted_at, attempt))
+            for attempt in attempts
+        }
+        if (
+            not reads_copies
+            and (run := self._runs.get(job.job_id))
+            and (attempt := self._active[job.job_id].attempt) in sources
+        ):
             sources[attempt] = LogSource(run.directory, run.log_size)
         return sources
 
     async def run_forever(self) -> None:
         async with self._tasks:
             self._tasks.create_task(self.backend.run_forever())
+            self._tasks.create_task(self.copier.run_forever())
             self._tasks.create_task(self._synchronize_tracker())
             self._tasks.create_task(self._watch_scratch_space())
             self._tasks.create_task(self._update_pilot_settings())
@@ -396,6 +414,7 @@ class JobRunner:
             for path in unended_paths - self._orphaned_paths:
                 self._tasks.create_task(self._stop_orphans(AttemptDirectory(path)))
             await asyncio.to_thread(directories.remove_expired_directories, paths - unended_paths)
+            await asyncio.to_thread(directories.remove_expired_directories, self.copy_store.root.glob("*"))
         except OSError as error:
             _logger.error("cannot maintain the job directories: %s", error)
 
@@ -424,6 +443,7 @@ class _JobOwner:
         self._attempt = attempt
         self._job_id = attempt.job_id if attempt else 0
         self.grace_period = runner.config.grace_period
+        self.copier = runner.copier
         self.is_isolated = runner.is_isolated
         self._token, self._token_issued_at = "", -math.inf
         self._usages: tuple[WorkerUsage, ...] = ()

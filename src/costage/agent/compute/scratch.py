@@ -23,10 +23,20 @@ class ScratchShortage(NamedTuple):
     blocks_launches: bool
 
 
+def has_free_space(root: Path) -> bool:
+    """Return whether the reserve would be far from used."""
+    total_size, _, free_size = shutil.disk_usage(root)
+    return free_size >= 2 * _compute_reserve_size(total_size)
+
+
+def _compute_reserve_size(total_size: int) -> float:
+    return min(_RESERVE_SIZE, total_size * _RESERVE_FRACTION)
+
+
 def reclaim_scratch_space(root: Path, running: Mapping[int, AttemptDirectory]) -> ScratchShortage | None:
     """Remove failed jobs' working directories while space is short, and return any shortage that remains."""
     total_size, _, free_size = shutil.disk_usage(root)
-    reserve_size = min(_RESERVE_SIZE, total_size * _RESERVE_FRACTION)
+    reserve_size = _compute_reserve_size(total_size)
     if free_size >= reserve_size:
         return None
     # A smaller directory is not the cause.
