@@ -15,6 +15,7 @@ from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_unti
 from costage.testbed.tape_content import generate_content
 from tests.output_load import (
     check_outputs,
+    find_leader_site,
     get_log_status,
     load_state,
     save_outputs,
@@ -62,6 +63,23 @@ def test_paused_leader_is_fenced(testbed, tmp_path):
     new_leader = get_log_status(testbed, "east").leader
     assert new_leader.epoch > old_leader.epoch and new_leader.broker != old_leader.broker
     stop_and_check_writers(testbed, writers)
+
+
+def test_leader_that_reaches_only_one_etcd_member_is_replaced(testbed):
+    """Its heartbeats would commit through that member, although no second one can confirm them."""
+    old_site = find_leader_site(testbed)
+    cut_site, third_site = (site for site in SITES if site != old_site)
+    testbed.faults.kill_process(f"etcd-{old_site}")
+    testbed.faults.partition_network(old_site, cut_site)
+    try:
+        wait_until(lambda: find_leader_site(testbed, third_site) != old_site, timeout=60)
+        # Without a request in flight, that end of the term would never come.
+        assert "before its requests expired" not in (testbed.directory / f"logs/broker-{old_site}.log").read_text()
+        testbed.run_function(third_site, save_outputs, ["/outputs/demo/witness/1"], 60)
+    finally:
+        testbed.faults.heal_network()
+        testbed.faults.restart_process(f"etcd-{old_site}")
+    wait_for_etcd_member(testbed, old_site)
 
 
 def test_etcd_members_and_agents_return_with_an_old_or_empty_disk(testbed):

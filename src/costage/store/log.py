@@ -28,6 +28,7 @@ DELTA_PART_PREFIX = b"/costage/part/"
 LARGE_DELTA_MARKER = b"\xff"
 """Followed by the key prefix of its parts, this stands for a delta that exceeds one transaction."""
 CHALLENGER_KEY = b"/costage/challenger"
+PROBE_KEY = b"/costage/probe"
 COMMIT_LEASE_KEY = b"/costage/commit-lease"
 
 HEARTBEAT_INTERVAL = 0.4

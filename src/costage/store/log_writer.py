@@ -7,6 +7,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -102,6 +103,7 @@ class LogWriter:
         self._checkpoint = status.checkpoint
         self._checkpoint_revision = status.checkpoint_revision
         self.lease_deadline = 0.0
+        self._has_failed_heartbeat = False
         self._commit_lease = "", -math.inf
         """Its id, and when it expires."""
         self.entry_listener: Callable[[Mapping[bytes, bytes], int], None] = lambda entries, revision: None
@@ -163,16 +165,19 @@ class LogWriter:
 
         Another thread must pass its own `etcd` client.
         """
-        sent_at, known_head = time.monotonic(), self.head
+        transact = partial((etcd or self._etcd).transact, self._fences, timeout=LEASE_DURATION, needs_witness=True)
         reads = [build_get(log.HEAD_KEY), build_get(log.CHALLENGER_KEY)]
-        operations = [build_put(log.HEARTBEAT_KEY, encode_value(agent_count)), *reads]
         try:
-            reply = await (etcd or self._etcd).transact(
-                self._fences, operations, timeout=LEASE_DURATION, needs_witness=True
-            )
+            # A heartbeat that commits without a witness gives no lease, but keeps the standbys from taking over.
+            if self._has_failed_heartbeat:
+                await transact([build_put(log.PROBE_KEY, b"")])
+            sent_at, known_head = time.monotonic(), self.head
+            reply = await transact([build_put(log.HEARTBEAT_KEY, encode_value(agent_count)), *reads])
         except UnavailableError as error:
             _logger.warning("heartbeat failed: %s", error)
+            self._has_failed_heartbeat = True
             return None
+        self._has_failed_heartbeat = False
         if not reply.succeeded:
             raise self._end_term("etcd refused its heartbeat")
         values = {entry.key: entry.value for entry in reply.list_entries()}
