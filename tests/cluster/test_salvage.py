@@ -66,12 +66,15 @@ def test_backup_applies_and_salvage_saves_later_and_moved_outputs(testbed, tmp_p
     degraded_id = get_content_id(testbed, "later/degraded")
 
     def destroy_pieces():
+        apply_faults(config.servers, testbed.faults.kill_process)
+        for path in testbed.directory.glob("data/server-*/piece-log-*"):
+            path.unlink()  # A restart would write its pieces again.
         degraded_paths = [path for path in list_piece_paths(testbed) if parse_piece_name(path.name)[0] == degraded_id]
         for path in list_piece_paths(testbed):
             is_degraded = path in degraded_paths and path.parents[1].name not in ("server-east-1", "server-east-2")
             if is_degraded or parse_piece_name(path.name).content_id == lost_id:
                 path.unlink()
-        apply_faults(config.servers, testbed.faults.kill_process, testbed.faults.restart_process)
+        apply_faults(config.servers, testbed.faults.restart_process)
 
     erase_control_state(testbed, with_archive=True, before_restart=destroy_pieces)
     piece_paths = list_piece_paths(testbed)
