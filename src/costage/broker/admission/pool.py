@@ -97,7 +97,8 @@ class DiskPool:
         now = self.timeline.now
         duration = now - (booking.first_read_times.get(link.site, now) if booking else now)
         step_count = duration // _PROBE_TIME
-        if step_count >= _PROBE_STEP_COUNT:
+        starts_jointly = not job.spec.files_per_task and self.get_run_time(job) is None
+        if starts_jointly or step_count >= _PROBE_STEP_COUNT:
             return math.inf
         return max(
             self.costs.get_link_ceiling(link) * 2 ** (step_count - _PROBE_STEP_COUNT),

@@ -1,6 +1,6 @@
 """Shifts the readers of running jobs between sites, so that the jobs that need their own site's disks get them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from costage.broker.admission.booker import Booker
 from costage.broker.admission.calendars import TOLERANCE, Demand, Resource
@@ -18,6 +18,8 @@ _REMOTE_HOLD_TIME = 10.0
 class ReaderShifter:
     pool: DiskPool
     booker: Booker
+    _exhausted: set[Resource] = field(default_factory=set)
+    """What no further move can release in this round. Otherwise each waiting job would try each running one."""
 
     def _is_reading(self, booking: Booking) -> bool:
         return (
@@ -63,6 +65,8 @@ class ReaderShifter:
     def release_disks(self, job: Job, demand: Demand) -> bool:
         """Move other jobs' readers off the disks that lack `demand`, and return whether any moved."""
         pool, shortages, is_shifted = self.pool, self._find_shortages(job, demand), False
+        if shortages.keys() <= self._exhausted:
+            return False
         for booking in sorted(pool.table.bookings.values(), key=lambda each: -each.plan.admission_order):
             if shortages and booking.job.job_id != job.job_id and self._is_reading(booking):
                 held = pool.timeline.used_intervals[booking.job.job_id].demand
@@ -74,6 +78,7 @@ class ReaderShifter:
                     and self._spread_booking(booking, released)
                 ):
                     shortages, is_shifted = self._find_shortages(job, demand), True
+        self._exhausted.update(shortages)
         return is_shifted
 
     def relieve_booking(self, booking: Booking) -> None:
