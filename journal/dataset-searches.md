@@ -14,4 +14,23 @@
 | Slices | 0.221 s | 0.271 s | 3.9 s |
 
 Still on the loop: searches of `/outputs`, whose names can change between two slices; the patterns of `retry --exclude`; and the work for each match, of
-which there are at most 100,000. Batches of 1,024 rows instead of 4,096 would shorten the longest slice, but take over 100 queries for a recursive glob.
+which a glob has at most 300,000. Batches of 1,024 rows instead of 4,096 would shorten the longest slice, but take over 100 queries for a recursive glob.
+
+## A million files
+
+Real datasets have 219,000 files, and the limit was 100,000. `python -m benchmarks.control.large_job` submits one cold job with ten files a
+task, while another request is repeated. One run each, on four cores of a loaded machine:
+
+| Files | Code | Submission | 20 tasks | Slowest other request | Broker; agent |
+| --- | --- | --- | --- | --- | --- |
+| 100,000 | Before | 0.57 s | 4.2 s | 1.1 s | 198; 164 MB |
+| 250,000 | The limit raised | 0.99 s | 7.5 s | 2.1 s | 258; 225 MB |
+| 1,000,000 | And the agent queries paths in slices | 2.3 s | 17.7 s | 2.4 s | 477; 653 MB |
+| 1,000,000 | And it builds the launch record in a thread, with `{files}` | 2.5 s | 16.3 s | 1.8 s | 395; 644 MB |
+
+The wrong guess was that the broker's search made the long stall. Half of it was the agent's launch, at 4 µs a file. The check of `{files}` also
+loaded every path, 0.8 s for 250,000, because its quick bound took the whole dataset for one task.
+
+Only a job with tasks may be this large, since its window bounds what is staged and planned at once. Still growing with the files: the broker's
+step at submission, and the launch record, which has every path. The next step is to keep file ids there, and to look up a task's paths when it is assigned.
+Not measured: the end of such a job, a failover during it, and `retry --exclude`.

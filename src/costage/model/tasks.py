@@ -7,6 +7,8 @@ from msgspec.structs import replace
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.model.shares import split_shares, split_workers
 
+MAX_TASK_COUNT = 100_000
+
 
 def count_tasks(job: Job) -> int:
     if job.spec.kind is not JobKind.COMPUTE:
@@ -41,6 +43,8 @@ def _split_original_files(job: Job, sizes: Sequence[int]) -> Iterable[Sequence[i
 
 def split_tasks(job: Job, sizes: Sequence[int]) -> list[list[int]]:
     """Return each task's indexes into `Job.file_ids`, whose files have `sizes`. An exclusion moves no other file."""
+    if not job.excluded_files and len(sizes) >= job.primary_count:
+        return list(map(list, _split_original_files(job, sizes)))
     indexes = {original: index for index, original in enumerate(list_original_indexes(job)[: len(sizes)])}
     tasks = _split_original_files(job, sizes)
     return [[indexes[original] for original in task if original in indexes] for task in tasks]

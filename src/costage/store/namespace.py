@@ -43,7 +43,7 @@ from costage.store.catalog import Catalog, FinishedJob
 from costage.store.file_columns import FileColumns, build_columns
 from costage.store.job_outputs import JobOutputs
 
-MAX_DATASET_FILE_COUNT = 100_000
+MAX_DATASET_FILE_COUNT = 1_000_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
 """Bounds the time of one dataset's resolution. Only its search of outputs blocks the broker."""
 MAX_SEARCHED_FILE_COUNT = 100_000

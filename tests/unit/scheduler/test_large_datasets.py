@@ -1,6 +1,6 @@
 import pytest
 
-from costage.model.errors import ConflictError, JobRefusedError
+from costage.model.errors import ConflictError, JobRefusedError, QuotaExceededError
 from costage.model.jobs import JobSpec
 
 
@@ -19,3 +19,11 @@ def test_script_past_the_argument_limit_is_refused(create_model):
     with pytest.raises(JobRefusedError, match="file_list"):
         model.submit_job(JobSpec(("/data",), ("sh", "-c", "cat {files}"), worker_count=1), 1.0, "demo")
     assert model.submit_job(JobSpec(("/data",), ("sh", "-c", "cat {files}"), files_per_task=9), 1.0, "demo").id == 1
+
+
+def test_only_a_job_with_tasks_may_exceed_the_limit_of_files_that_are_staged_at_once(create_model):
+    model = create_model({"a": 100_001})
+    for fields, message in [({}, "staged at once"), ({"files_per_task": 1}, "raise --files-per-task to 2")]:
+        with pytest.raises(QuotaExceededError, match=message):
+            model.submit("/data/a", **fields)
+    assert model.get_job(model.submit("/data/a", files_per_task=2)).task_count == 50_001

@@ -10,11 +10,11 @@ from costage.agent.compute.tracker import Attempt
 from costage.model.config import ClusterConfig
 from costage.model.errors import PathNotFoundError
 from costage.model.jobs import Job
+from costage.model.records import FileInfo
 from costage.model.shares import split_workers
 from costage.model.tasks import count_tasks, encode_task_set, split_tasks
 from costage.protocol.job_description import describe_job
 from costage.protocol.pilot_api import Launch, Share
-from costage.store.namespace import Namespace
 
 # The submitter's token would take precedence over the job's, and its Slurm allocation or task is not the job's.
 _DROPPED_PREFIXES = ("BEARER_TOKEN", "SLURM_", "COSTAGE_TASK_")
@@ -22,8 +22,7 @@ _FIRST_PATH_COUNT = 4
 _MAX_FIRST_PATH_COUNT = 1024
 
 
-def _build_shares(job: Job, attempt: Attempt, namespace: Namespace) -> list[Share]:
-    files = list(namespace.get_files(job.file_ids).values())
+def _build_shares(job: Job, attempt: Attempt, files: list[FileInfo]) -> list[Share]:
     if missing_count := len(job.file_ids) - len(files):
         raise PathNotFoundError(f"{missing_count} input files were removed or overwritten after the job's submission")
     shares = split_tasks(job, [file.size for file in files])
@@ -45,9 +44,10 @@ def list_first_paths(shares: Iterable[Share]) -> list[str]:
 
 
 def build_launch_record(
-    job: Job, attempt: Attempt, namespace: Namespace, site_variables: dict[str, str], config: ClusterConfig
+    job: Job, attempt: Attempt, files: list[FileInfo], site_variables: dict[str, str], config: ClusterConfig
 ) -> LaunchRecord:
-    shares = _build_shares(job, attempt, namespace)
+    """`files` are those of `job.file_ids` that still exist."""
+    shares = _build_shares(job, attempt, files)
     inherited = {name: value for name, value in job.spec.environment.items() if not name.startswith(_DROPPED_PREFIXES)}
     variables = {
         "COSTAGE_JOB_ID": str(job.job_id),

@@ -37,6 +37,7 @@ from costage.model.config import ClusterConfig, ProcessConfig, SiteConfig, conve
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import TASKS_LOST_CODE, Job, JobState, JobStatus, Notice, NoticeKind, TaskGrant, WorkerUsage
+from costage.model.records import FileInfo
 from costage.model.state import Change
 from costage.protocol.monitoring_api import WorkerTotals
 from costage.protocol.pilot_api import HEARTBEAT_INTERVAL, ClientFiles, Share, Ticket
@@ -53,6 +54,8 @@ OUTAGE_MARGIN = 600.0
 """How long a pilot still waits for its agent after the broker has given up on the site, to deliver its logs."""
 _STEP_INTERVAL_PER_JOB = 0.001
 """A step builds the reports of all jobs, so the events of this long share one."""
+_FILE_SLICE_LENGTH = 2000
+"""About 7 ms."""
 _ISOLATION_TIME = 2 * HEARTBEAT_INTERVAL
 _MAX_HEARTBEAT_RATE = 2000
 """With more pilots, each sends half as many. A longer period would leave too little of the time until a notice."""
@@ -375,22 +378,34 @@ class JobRunner:
                 _logger.warning("cannot fetch the job's environment: %s", error, extra={"job_id": job.job_id})
         return None
 
+    async def _fetch_files(self, file_ids: tuple[int, ...]) -> list[FileInfo]:
+        """Query the catalog in slices, between which the agent answers its pilots and its clients."""
+        follower, files = self._follower, list[FileInfo]()
+        for start in range(0, len(file_ids), _FILE_SLICE_LENGTH):
+            await asyncio.sleep(0)
+            await follower.wait_until(lambda: not follower.namespace.get_stale_kinds())
+            files += follower.namespace.get_files(file_ids[start : start + _FILE_SLICE_LENGTH]).values()
+        return files
+
     async def _launch_attempt(self, attempt: Attempt, directory: AttemptDirectory) -> bool:
         follower = self._follower
         await follower.has_caught_up.wait()
-        await follower.wait_until(lambda: not follower.namespace.get_stale_kinds())
-        if not (job := await self._fetch_job(attempt)) or not self.tracker.is_desired(attempt):
+        if not (job := await self._fetch_job(attempt)):
+            return False
+        files = await self._fetch_files(job.file_ids)
+        if not self.tracker.is_desired(attempt):
             return False
         variables = {
             "COSTAGE_SITE": self.site,
             "COSTAGE_RESERVATION": msgspec.json.encode(self.reservations.build_reservation(job)).decode(),
         }
-        record = build_launch_record(job, attempt, follower.namespace, variables, self.config)
-        opening = build_opening(attempt, record, self.backend.holds_idle_slots)
-        earlier_directory = self.get_directory(job, attempt.attempt - 1)
-        await asyncio.to_thread(
-            lambda: directory.commit_launch(record, opening, earlier_directory.read_gateway_names())
-        )
+
+        def commit_launch() -> None:
+            record = build_launch_record(job, attempt, files, variables, self.config)
+            opening = build_opening(attempt, record, self.backend.holds_idle_slots)
+            directory.commit_launch(record, opening, self.get_directory(job, attempt.attempt - 1).read_gateway_names())
+
+        await asyncio.to_thread(commit_launch)
         _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
         return True
 

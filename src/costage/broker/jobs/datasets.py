@@ -119,7 +119,8 @@ def check_argument_size(namespace: Namespace, job: Job, columns: FileColumns) ->
     # Loading all paths would dominate a submission's time.
     file_ids = job.file_ids[: job.primary_count]
     sampled_size = max(list_path_sizes(file_ids[:: len(file_ids) // _SAMPLED_PATH_COUNT + 1]))
-    if find_excess(2 * sampled_size * len(file_ids), len(file_ids)):
+    max_count = min(job.spec.files_per_task or len(file_ids), len(file_ids))
+    if find_excess(2 * sampled_size * max_count, max_count):
         path_sizes = list_path_sizes(file_ids)
         for task in split_tasks(job, columns.rows["size"].tolist()):
             if excess := find_excess(sum(path_sizes[index] for index in task), len(task)):

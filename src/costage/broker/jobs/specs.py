@@ -9,11 +9,12 @@ from costage.broker.context import BrokerContext
 from costage.broker.jobs.datasets import JobFiles, summarize_dataset
 from costage.broker.storage.quotas import get_output_quota
 from costage.model.config import ClusterConfig
-from costage.model.errors import JobRefusedError, UsageError
+from costage.model.errors import JobRefusedError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec, intern_file_ids
 from costage.model.paths import get_job_output_directory
 from costage.model.shares import list_placeholders
+from costage.model.tasks import MAX_TASK_COUNT
 from costage.model.units import format_size
 from costage.protocol.job_api import SubmitJob
 
@@ -21,7 +22,8 @@ DEFAULT_WORKER_COUNT = 20
 DEFAULT_RATE = 50e6
 MIN_DEFAULT_TIME_LIMIT = 3600.0
 MAX_WORKER_COUNT = 100_000
-MAX_TASK_COUNT = 100_000
+MAX_JOINT_FILE_COUNT = 100_000
+"""Without `files_per_task`, all files are staged and pinned at once, and a plan may name the source of each."""
 _UNRESERVED_RATE = 1.0
 """That of a job without a dataset. It books no bandwidth, but a rate of 0 would mean a revocation."""
 MAX_TIME_LIMIT = 365 * 86400.0
@@ -120,6 +122,21 @@ def build_job(now: float, context: BrokerContext, identity: Identity, request: S
     )
 
 
+def _check_file_counts(spec: JobSpec, file_count: int, secondary_count: int) -> None:
+    if secondary_count > MAX_JOINT_FILE_COUNT:
+        raise QuotaExceededError(f"--secondary selects {secondary_count} files: the limit is {MAX_JOINT_FILE_COUNT}")
+    if min(spec.files_per_task or file_count, file_count) > MAX_JOINT_FILE_COUNT:
+        raise QuotaExceededError(
+            f"the dataset has {file_count} files, and at most {MAX_JOINT_FILE_COUNT} can be staged at once: "
+            "run it with a --files-per-task below that"
+        )
+    if spec.files_per_task and file_count > MAX_TASK_COUNT * spec.files_per_task:
+        raise QuotaExceededError(
+            f"{file_count} files would make over {MAX_TASK_COUNT} tasks: "
+            f"raise --files-per-task to {-(-file_count // MAX_TASK_COUNT)} or more"
+        )
+
+
 def assign_files(
     config: ClusterConfig, job: Job, files: JobFiles, get_total_rate: Callable[[str, int, float | None], float]
 ) -> Job:
@@ -133,6 +150,7 @@ def assign_files(
         worker_count = min(spec.worker_count or max(int(min(DEFAULT_WORKER_COUNT, slot_count)), 1), spec.task_count)
         return msgspec.structs.replace(job, worker_count=worker_count, rate=_UNRESERVED_RATE, has_empty_input=True)
     file_count, total_size = len(rows) - files.secondary_count, sum(rows["size"].tolist())
+    _check_file_counts(spec, file_count, files.secondary_count)
     total_rate = get_total_rate(largest_site.name, total_size, spec.read_fraction)
     default_count = int(min(DEFAULT_WORKER_COUNT, file_count, slot_count, total_rate / (spec.rate or DEFAULT_RATE)))
     worker_count = spec.worker_count or max(default_count, spec.process_count or 1)

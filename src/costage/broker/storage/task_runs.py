@@ -13,6 +13,7 @@ from costage.model.paths import get_job_output_directory
 from costage.model.records import Output, TaskRuns
 from costage.model.state import ClusterState
 from costage.model.tasks import (
+    MAX_TASK_COUNT,
     count_finished_tasks,
     count_tasks,
     encode_task_set,
@@ -23,7 +24,7 @@ from costage.model.tasks import (
 )
 from costage.store.environments import RETRY_WINDOW, may_run_again
 from costage.store.job_outputs import find_writer_tasks, require_unchanged_inputs
-from costage.store.namespace import MAX_DATASET_FILE_COUNT, MAX_SCANNED_ENTRY_COUNT, Namespace
+from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT, Namespace
 
 MOVED_OUTPUT_PREFIX = "earlier-attempt"
 """It begins both names that `move_aside` uses in a user's directory."""
@@ -34,7 +35,7 @@ _OTHER_WRITERS = TaskRuns(0, 0, b"", 0.0)
 def _build_run(state: ClusterState, writer: Identity | Output, task_index: int | None, now: float) -> TaskRuns:
     """The run has no `tasks` if its writer is an unknown task, as in release 0.1."""
     job = state.jobs.get(writer.job_id or 0)
-    task_count = count_tasks(job) if job else MAX_DATASET_FILE_COUNT
+    task_count = count_tasks(job) if job else MAX_TASK_COUNT
     if writer.job_id is None or not task_count:
         return _OTHER_WRITERS
     indexes = [task_index] if task_index is not None and task_index in range(task_count) else []
