@@ -5,6 +5,7 @@ import asyncio
 import functools
 import logging
 import os
+import signal
 import socket
 import sys
 from collections import defaultdict
@@ -148,6 +149,7 @@ async def _run_service(config_path: Path, name: str) -> None:
 
 
 if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # systemd signals both processes, and the mover must end first.
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--config", type=Path, required=True)
     parser.add_argument("--name", required=True)
