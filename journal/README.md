@@ -22,6 +22,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [comparison](comparison.md) | Jobs an hour against XCache and stage-then-run |
 | [conditional-requests](conditional-requests.md) | Conditional requests |
 | [congested-links](congested-links.md) | Task jobs on a congested link |
+| [contiguous-runs](contiguous-runs.md) | A run is allocated before its first block |
 | [control-api](control-api.md) | Control API: transport, failover and trust |
 | [control-plane-cpu](control-plane-cpu.md) | CPU time of the control plane in a small cluster |
 | [control-plane-scale](control-plane-scale.md) | The control plane at the design target |
@@ -57,6 +58,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [log-archive](log-archive.md) | Archiving the control log on block servers |
 | [output-space](output-space.md) | Output space is booked at admission |
 | [scan-admission](scan-admission.md) | Booking the span of scans |
+| [send-process](send-process.md) | The mover sends from a child process |
 | [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
 | [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |
 | [limits-and-contradictions](limits-and-contradictions.md) | The verdict on each limit and contradiction of release 0.2.0 |
@@ -80,6 +82,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [read-deadlines](read-deadlines.md) | The deadline of a read |
 | [read-efficiency](read-efficiency.md) | The cost of a cached read |
 | [reader-leases](reader-leases.md) | Readers of an output that is replaced |
+| [rebuild-rate](rebuild-rate.md) | What limits a rebuild |
 | [recall-benchmarks](recall-benchmarks.md) | Benchmarks that can detect thrash, the stampede and idle drives |
 | [recovery](recovery.md) | The search for outputs, which the log archive has replaced |
 | [redundancy](redundancy.md) | Restoring redundancy |

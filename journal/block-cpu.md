@@ -62,3 +62,36 @@ reads 8 from disks for each distinct byte, so fewer copies of files and fewer mo
 conda-forge's Python lacks `socket.TCP_NOTSENT_LOWAT`. The `AttributeError` ended a connection's task, its silence timer then reported a lost
 connection, and the save was retried for ever. A comparison of both interpreters' modules gave the other missing names, which the linter now
 refuses. Only an `OSError` counts as a lost connection; any other exception fails the read or the save with `InternalError`.
+
+## A second profile
+
+A third of the main benchmark (8 jobs, 30 GB read, 20 disks) ran on five cores of a busy machine. The servers took 93 CPU-s, sampled by each thread's CPU clock.
+The disk models' time is in other processes.
+
+| Term | CPU-s | For |
+| --- | --- | --- |
+| `sendmsg` to local readers | 14 | about 50 GB |
+| TLS with its system calls: receiving; sending | 9; 4 | 20 GB; 5 GB |
+| The copy into a run buffer | 3 | 13 GB |
+| Disk threads: runs; the page cache and commits; scrubbing; first use of buffers; others | 4; 3; 2; 2; 4 | 83 GB |
+| Python for reads and loads | 20 | 47,000 reads and 9,000 loads |
+| Python for written blocks | 7 | 16,000 |
+| The disk scheduler, timers, management and connections | 21 | |
+
+A read takes 0.4 ms of Python, for about 55 different functions with cold caches. No function has more than 2%.
+
+| Change | Finding | Decision |
+| --- | --- | --- |
+| Exchange the received buffer for a run buffer; update the service rate on events; cancel superseded timers; read the resident size from an open file | 46.7 against 48.6 CPU-s, with every second server of one run changed. Not measured singly: each is below the noise, and the profile gave them 3, 2, 1 and 2%. | Kept |
+| Huge pages for the Python heap (`MADV_COLLAPSE`) | 55.8 against 58.9 CPU-s in the same way, for 3% fewer requests | No gain |
+| Fewer system calls for TLS, through a memory BIO | At most 0.15 CPU-s for each GB on a link, by the profile | Not built |
+| A separate short path for a read from a run buffer | About 6 of the 93 CPU-s, by estimate | Not built: it would repeat the reply's logic. |
+| Requests by the run | Only dense readers could use them, and the test of four stripes above gained 0.15 CPU-s/GB. | Not built |
+
+Since [writes yield their buffers to scans](scans-beside-writes.md), 46% of the written blocks pass through the page cache instead of 20%, which costs about 4% again.
+
+**6 CPU-s/GB is out of reach of local changes.** At these unit costs, the main benchmark's copies, TLS, hashes, disk submissions, page cache and the workers' own check
+take about 4.2 for each requested GB, with no Python at all. The product takes 10.7, so Python would have to fall to under a third.
+That needs fewer bytes and fewer requests: the spans read are 2.7 times the requested bytes, and each distinct byte is written 2.4 times.
+
+`disks cpu` gave 1.77 before these changes (files of 800 MB) and 1.94 after them (default size), at machine loads of 30 and 50. Its target is 1.7.

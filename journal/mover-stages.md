@@ -71,5 +71,5 @@ So the target holds beside one stream, and **not in the main benchmark**. There 
 I infer that those bursts saturate the GIL, for which the drive's thread queues about a dozen times a chunk. Three cores cannot show that, and I have no profile of it.
 The longer switch interval may make it worse.
 
-The next step is a sending process, which reads the spool and shares no GIL with the drive. A process for the drive instead would go on reading while
+The next step was [a sending process](send-process.md), which reads the spool and shares no GIL with the drive. A process for the drive instead would go on reading while
 its mover is paused. Making the simulated drive keep the GIL would raise the figure, but the real backends release it too.
