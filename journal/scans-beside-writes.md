@@ -32,6 +32,7 @@ The real case above fell from 6.7 to 4.2%, in one run each on five cores that we
 | --- | --- |
 | No turn for overdue writes | A fell to 1.1%, but writes got 21 to 31% less done. A drive would wait instead. |
 | Report the backlog of all announced runs, so that whole-block readers move to parity; the same for vector scans | A: 8.9%; 7.4%, from 8.0%. Within the noise. |
+| In an overload, let slow scans go first; more lead for each free buffer; 5 s instead of 2 s before a write gets its turn | At 3.4 GB/s of span, every job still waited 8 to 21%. The last took 10 to 18% from the writes. Only admission helps there. |
 | Announce a mount's run as due at once, and start only such runs early | 3.9% in A, against 3.2% with true deadlines and no such distinction. |
 
 ## Spare buffers hid a scan's cost

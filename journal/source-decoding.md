@@ -31,9 +31,14 @@ One run each, on 5 cores of a busy machine.
 | --- | --- | --- |
 | 20 disks, one of them slow, no loss: mean wait; link bytes a byte | 8.2%; 1.16 | 3.9, 4.7%; 1.07 |
 | The same without a fault | | 3.3%; 1.07 |
-| `benchmarks.disks remote --file-count 4 --file-size 750MB`, 10 disks and 0.1% loss: a slow disk; a host down | 55%; 63% | 16.8%; 36.8% |
-| The same without a fault | | 13.0% |
+| `benchmarks.disks remote --file-count 4 --file-size 750MB`, 10 disks and 0.1% loss: no fault; a slow disk; a host down | Not measured; 55%; 63% | 14.1%; 18.2%; 43.0, 42.0% |
+| The same with the two changes below | | 10.5, 9.9%; 10.2%; 24.0% |
 
-The last two rows' workers run for 5 s, on a link that is 85% full.
+The last two rows' workers run for 5 s on a link that is 85% full. Their first requests, 42 MB together, take 0.3 to 0.4 s, which is six points.
+A lost host costs about 1.1 s once, the delay before a failover over a link. Dropping that delay for a server that answers no ping gave 35 and 42%, against 43 and 42%, so it stays.
+
+- **The start pacer** spread each vector read over 0.16 of its 0.21 s of slack, for the first 10 s of a job. It now saves up to 0.15 s of unused rate, and still starts with 15 ms.
+  The small-file benchmark, for which it exists, was not run again.
+- **The decoding server** gave up on an operand after 35 ms without a ping, as a local client does. One such error cost 2.6 s of doubled bytes. It now waits 0.1 s.
 
 By accident we also ran the new client against old servers, which close the connection at the unknown operation. It read correct data, and waited 19 to 26%.

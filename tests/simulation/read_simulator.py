@@ -21,8 +21,8 @@ from tests.striping import stripe_content
 CONTENT_ID = 12345
 CONTENT = random.Random(0).randbytes(20 * BLOCK_SIZE + 5000)
 ERROR_TYPES = {"erased": BlockMissingError, "denying": AccessDeniedError}
-SILENT_OPERAND_DELAY = 0.1
-"""A decoding server finds a mute one as fast as any client at its site."""
+SILENT_OPERAND_DELAY = 0.14
+"""How long a decoding server takes to give up on a mute one."""
 ROUND_TRIPS = {"east": 0.0002, "west": 0.03, "north": 0.045}
 
 

@@ -25,6 +25,19 @@ async def test_queued_fetches_leave_by_deadline_unless_they_are_cancelled():
     assert [(await sent_fetches.get()).needed_at for _ in range(3)] == [9, 1, 3]
 
 
+async def test_first_fetches_are_spread_but_later_ones_use_the_rate_that_was_saved():
+    sent_fetches, start_time, sent_counts = [], time.monotonic(), []
+    pacer = FetchPacer(1e6, sent_fetches.append)
+    for delay in (0.0, 1.0):
+        with mock.patch("costage.transfer.read.pacer.time", **{"monotonic.return_value": start_time + delay}):
+            pacer.queued_fetches.clear()
+            pacer._release_fetches()
+            for _ in range(4):
+                pacer.add_fetch(mock.Mock(length=40_000, needed_at=0, read=mock.Mock(deadline_shift=0)))
+        sent_counts.append(len(sent_fetches))
+    assert sent_counts == [1, 5]
+
+
 def test_paced_read_keeps_to_its_share_and_fails_over(session, monkeypatch):
     call_agent, shares = session.call, {"east": (4 * len(CONTENT), 2)}
     monkeypatch.setattr(session, "key", object())

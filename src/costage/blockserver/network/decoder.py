@@ -38,7 +38,9 @@ MAX_OPERAND_SIZE, MAX_UNSENT_SIZE = 18 * BLOCK_SIZE, 6 * BLOCK_SIZE
 """Of all requests together."""
 OPERAND_TIMEOUT = 1.0
 """Counts from the request's deadline."""
-_POLL_INTERVAL = 0.05
+_MAX_SILENCE = 0.1
+"""A client avoids a server after 35 ms, but a failed decoding costs the link eight times its bytes."""
+_POLL_INTERVAL = 0.02
 _IDLE_TIMEOUT = 2 * MAX_SLACK
 
 
@@ -137,8 +139,9 @@ class Decoder:
                 has_ended.set()
 
         def has_silent_operand() -> bool:
-            healths = reader.planner.routes.servers
-            return any(healths[name].is_silent for name in file.replicas[0].layout.servers if name in healths)
+            healths = map(reader.planner.routes.servers.get, file.replicas[0].layout.servers)
+            now = time.monotonic()
+            return any(each and each.is_silent and each.get_ping_delay(now) > _MAX_SILENCE for each in healths)
 
         # The row has no spare operand, so any failure that the planner meets is final.
         read, file.request_refresh = Read(file, store_part), has_ended.set

@@ -16,7 +16,8 @@ START_DURATION = 10.0
 """After this long the workers' read-ahead has built up, and a process may use the others' spare rate."""
 _RELEASE_DURATION = 10.0
 """The rate then grows without limit in this time. Releasing the queue at once would overflow the buffer too."""
-_BURST_TIME = 0.015
+_FIRST_BURST_TIME, _BURST_TIME = 0.015, 0.15
+"""Unused rate is saved, since a vector read that is spread over its whole slack has no time for its replies."""
 _TIMER_RESOLUTION = 0.001
 
 
@@ -35,7 +36,9 @@ class FetchPacer:
         return now < self._ends_at
 
     def add_fetch(self, fetch: Fetch) -> None:
-        self._ends_at = min(self._ends_at, time.monotonic() + START_DURATION + _RELEASE_DURATION)
+        if self._ends_at == math.inf:
+            self._ends_at = (now := time.monotonic()) + START_DURATION + _RELEASE_DURATION
+            self._bucket.ready_time = now - _FIRST_BURST_TIME
         self.queued_fetches[fetch] = None
         if not self._is_scheduled:
             self._release_fetches()
