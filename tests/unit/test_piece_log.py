@@ -132,3 +132,12 @@ async def test_concurrent_requests_share_one_sync(tmp_path):
         with intercept_calls(lambda name, *_: syncs.append(name), ("fsync", "fdatasync")):
             results = await asyncio.gather(*(committer.write_pieces([create_piece(index)]) for index in range(50)))
     assert (results, syncs) == ([[True]] * 50, ["fdatasync"])
+
+
+async def test_backlog_of_a_slow_disk_is_bounded(tmp_path, monkeypatch):
+    monkeypatch.setattr("costage.blockserver.disk.group_commit.MAX_GROUP_SIZE", 30_000)
+    with contextlib.closing(Disk(PieceStore(tmp_path, CAPACITY), BLOCK_SIZE)) as disk:
+        committer, pieces = GroupCommitter(disk), [create_piece(1 + 3 * index) for index in range(5)]
+        results = await asyncio.gather(*(committer.write_pieces([piece]) for piece in pieces))
+        assert results == [[True]] * 3 + [[False]] * 2
+        assert await committer.write_pieces(pieces[3:]) == [True, True]

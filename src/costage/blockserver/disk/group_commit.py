@@ -14,6 +14,8 @@ from costage.protocol.capabilities import RequestClass
 MAX_BUSY_FRACTION = 0.25
 """Back-to-back syncs would take all of a hard disk's time at any rate above one piece a seek."""
 MAX_COMMIT_INTERVAL = 0.08
+MAX_GROUP_SIZE = 16 << 20
+"""No writer waits for a slow disk that parity covers, so only this bounds its backlog. A repair adds the rest."""
 MAX_LOGGED_SIZE = SEEK_TIME * TRANSFER_RATE
 """Of a streamed piece. Its second copy takes as long as one of the four seeks that the log saves."""
 
@@ -24,10 +26,14 @@ class GroupCommitter:
         self._account = DiskAccount(RequestClass.RESERVED_WRITE)
         self._lock = asyncio.Lock()
         self._next_group: tuple[list[SmallPiece], asyncio.Task[set[PieceKey]]] | None = None
+        self._next_size = 0
         self._next_start_time = 0.0
 
     async def write_pieces(self, pieces: list[SmallPiece]) -> list[bool]:
         """Return whether each piece is durable. Cancellation does not stop the write."""
+        if self._next_size > MAX_GROUP_SIZE:
+            return [False] * len(pieces)
+        self._next_size += sum(len(data) + len(tags) for piece in pieces for _, data, tags in piece.blocks)
         if self._next_group is None:
             group: list[SmallPiece] = []
             self._next_group = group, asyncio.create_task(self._commit_group(group))
@@ -56,7 +62,7 @@ class GroupCommitter:
     async def _commit_group(self, group: list[SmallPiece]) -> set[PieceKey]:
         async with self._lock:
             await asyncio.sleep(max(self._next_start_time - time.monotonic(), 0))
-            self._next_group, started_at = None, time.monotonic()
+            self._next_group, self._next_size, started_at = None, 0, time.monotonic()
             keys = await self._disk.run(self._disk.store.write_small_pieces, group, account=self._account)
             interval = min((time.monotonic() - started_at) / MAX_BUSY_FRACTION, MAX_COMMIT_INTERVAL)
             self._next_start_time = started_at + interval
