@@ -5,6 +5,7 @@ import statistics
 import tempfile
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -17,9 +18,11 @@ from costage.model.units import parse_size
 from costage.testbed.tape_content import generate_content
 
 READER_FILE_SIZE = 300 * 10**6
+PAUSE_TIME = 2.0
+"""Between the saves of two groups of writers, as between the ends of jobs."""
 
 
-def time_saves(count: int, size: int) -> dict[str, list[float]]:
+def time_saves(count: int, size: int, writer_count: int) -> dict[str, list[float]]:
     """Return the durations of each request type, and of the whole `close`."""
     durations, call = defaultdict(list), Session.call
 
@@ -29,14 +32,20 @@ def time_saves(count: int, size: int) -> dict[str, list[float]]:
         durations[type(request).__name__].append(time.monotonic() - started_at)
         return reply
 
-    for path in (f"/outputs/demo/{index}" for index in range(count)):
+    def save_output(path: str) -> None:
         file = costage.open(path, "wb")
-        file.write(content := generate_content(path, 0, size))
-        with patch.object(Session, "call", time_call):
-            started_at = time.monotonic()
-            file.close()
-            durations["close"].append(time.monotonic() - started_at)
-        assert costage.open(path).read() == content, path
+        file.write(generate_content(path, 0, size))
+        started_at = time.monotonic()
+        file.close()
+        durations["close"].append(time.monotonic() - started_at)
+
+    paths = [f"/outputs/demo/{index}" for index in range(count)]
+    with patch.object(Session, "call", time_call), ThreadPoolExecutor(writer_count) as executor:
+        for start in range(0, count, writer_count):
+            list(executor.map(save_output, paths[start : start + writer_count]))
+            time.sleep(PAUSE_TIME)
+    for path in paths:
+        assert costage.open(path).read() == generate_content(path, 0, size), path
     return dict(durations)
 
 
@@ -44,6 +53,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", type=parse_size, default="15MB")
     parser.add_argument("--count", type=int, default=20)
+    parser.add_argument("--writer-count", type=int, default=4, help="they save at the same time")
     parser.add_argument("--disk-count", type=int, default=4)
     parser.add_argument("--reader-count", type=int, default=7, help="each reads 50 MB/s")
     arguments = parser.parse_args()
@@ -53,7 +63,9 @@ def main() -> None:
     with cluster.start_testbed(options, sites) as testbed:
         cluster.cache_dataset(testbed, cluster.CACHE_SITE, dataset)
         with run_background_readers(testbed, dataset) as readers:
-            durations = testbed.run_function(cluster.CACHE_SITE, time_saves, arguments.count, arguments.size)
+            durations = testbed.run_function(
+                cluster.CACHE_SITE, time_saves, arguments.count, arguments.size, arguments.writer_count
+            )
     print(f"{readers.format_waits()}; {readers.usage}")
     for name, times in sorted(durations.items()):
         print(f"{name}: maximum {max(times):.2f} s, median {statistics.median(times):.2f} s")

@@ -27,7 +27,6 @@ SITE = "east"
 SETTLING_TIME = 5.0
 """Until then, the broker may still use the etcd member that answered first, at another site."""
 OUTPUTS_PER_TASK = 3
-WORKER_COUNT = 16
 IDLE_TIME = 5.0
 
 
@@ -36,7 +35,11 @@ def start_testbed(arguments: argparse.Namespace) -> Iterator[Testbed]:
     servers = Server(arguments.server_count)
     measured_servers = Server(arguments.server_count, hard_disk=arguments.mode == "disk" or arguments.hard_disks)
     topology = Topology(
-        (Site("archive", 0, (servers,)), Site(SITE, WORKER_COUNT, (measured_servers,)), Site("west", 0, (Server(2),))),
+        (
+            Site("archive", 0, (servers,)),
+            Site(SITE, arguments.workers, (measured_servers,)),
+            Site("west", 0, (Server(2),)),
+        ),
         default_link=LinkConditions(round_trip=0.03),
         tape=Tape(drives=1, mount_time=0.1, seek_time=0),
     )
@@ -126,7 +129,7 @@ def measure_tasks(testbed: Testbed, arguments: argparse.Namespace) -> str:
     earlier_times = get_cpu_times(testbed)
     time.sleep(IDLE_TIME)
     start_times, start_disk_time, started_at = get_cpu_times(testbed), sum_disk_time(testbed), time.monotonic()
-    job_id, _ = testbed.run_function(SITE, run_job, source, WORKER_COUNT)
+    job_id, _ = testbed.run_function(SITE, run_job, source, arguments.workers)
     end_times, duration = get_cpu_times(testbed), time.monotonic() - started_at
     disk_time = (sum_disk_time(testbed) - start_disk_time) / task_count / OUTPUTS_PER_TASK
     testbed.run_function(SITE, verify_outputs, f"/outputs/demo/{job_id}", OUTPUTS_PER_TASK * task_count, arguments.size)
@@ -169,6 +172,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, help="the number of outputs")
     parser.add_argument("--size", type=parse_size, default="10kB")
     parser.add_argument("--server-count", type=int, default=10, help="at each of the two sites that take the outputs")
+    parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--hard-disks", action="store_true", help="at the writer's site; implied by the mode disk")
     arguments = parser.parse_args()
     measure, default_count = MODES[arguments.mode]
