@@ -128,3 +128,4 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [worker-metering](worker-metering.md) | Measuring a worker's waiting |
 | [worker-results](worker-results.md) | When a worker's result is whole |
 | [write-path](write-path.md) | Recalls and saves at the rate of drives and links |
+| [year-of-outputs](year-of-outputs.md) | What a year at 2 million outputs a day costs |

@@ -11,7 +11,7 @@ and R9-7 stayed open. Each save also wrote a label file, with two fsyncs, on fou
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
-| When to send a delta | After etcd's commit: one more round trip, as for a label. Every copy is then a prefix of etcd's log, and a copy that is ahead proves a loss. | During the commit. An uncommitted delta would look like a lost one at every failover, and a replay could apply a request after its deadline. |
+| When to send a delta | After etcd's commit: one more round trip between sites. Every copy is then a prefix of etcd's log, and a copy that is ahead proves a loss. | During the commit. An uncommitted delta would look like a lost one at every failover, and a replay could apply a request after its deadline. |
 | Which servers a reply awaits | The fastest server of the two fastest sites, and all after 50 to 500 ms: 2 syncs a batch, and one in 2 s on the others. | All copies at once: 10 syncs a batch at five sites, on disks that serve scans. |
 | What counts as a copy | Only a whole one, with checkpoint and segments. | A chain spread over servers. A new server would count sooner, but any lost disk could break the chain. |
 | The checkpoint's source | etcd's pages and deltas, as for a backup. | The broker's memory, which has uncommitted changes, and would have to be encoded. |
@@ -24,6 +24,20 @@ and R9-7 stayed open. Each save also wrote a label file, with two fsyncs, on fou
 
 A replay from the archive alone keeps unknown pieces until a background search finds no output among them. The only surviving copy may be an old one, and
 nothing else could tell.
+
+## Measurements
+
+Commits 9d67ca85 (labels) and eca18888 (archive) ran alternately on two cores of a loaded host, before inline commits.
+
+| Figure | Labels | Archive |
+| --- | --- | --- |
+| `control.small_output`, 100 kB, worst site's median in round trips of 40 ms; three runs | 11.4, 12.7, 11.3 | 12.1, 12.7, 12.4 |
+| `control.failover --faults kill`, until the next admission; three kills in one run | 2.7 to 3.0 s | 3.2 to 3.4 s |
+| Source lines | | 2,344 added, 2,295 deleted |
+
+I had assumed that a label also cost a round trip between sites. Two servers of the broker's site sufficed, so the archive is slower by up to one, and safer.
+The design expected 750 new lines. The salvage, the search for unknown outputs and the replacement of servers take most of the difference.
+A history of 160 s (`--seed 11 --admin-operations control-loss --low-thresholds`, with kills and pauses) lost all control state under load, and had no violation in 349 acknowledged writes.
 
 ## What failed
 
@@ -40,4 +54,5 @@ nothing else could tell.
 - A large import delays saves until its segments have reached two sites. Sending them when they are staged would avoid that.
 - If both holders of a site fail, and there is no third site, saves wait for a whole copy.
 - A copy's segments are verified only when they are read. Its log is written anew daily.
-- A dead server at each of two sites stops a replay until the operator removes one from the configuration file.
+- A dead server at each of two sites stops a replay until the operator removes those of one site from the configuration file. That holds for drained servers too, which the search gave up: one
+  may have been resumed, or have been the last resort, in the very deltas that are missing.
