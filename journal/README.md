@@ -42,6 +42,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [full-rate-release](full-rate-release.md) | The release at full rate, and each stage's roofline |
 | [full-rate-workload](full-rate-workload.md) | The full-rate workload |
 | [full-rate-xcache](full-rate-xcache.md) | XCache at full rate |
+| [full-size-runs](full-size-runs.md) | Both full-size runs on separate machines, and their next limits |
 | [gateway](gateway.md) | The gateway |
 | [gateway-failures](gateway-failures.md) | A dead gateway cannot report its failed reads |
 | [goodput-after-the-redesign](goodput-after-the-redesign.md) | Real runs of the main benchmark, change by change |
