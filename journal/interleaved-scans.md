@@ -30,3 +30,18 @@ local file before and 1.12 to 1.14 after, RNTuple 1.44 to 1.63 and 1.45 to 1.68,
 
 A reader that trails another by more than its buffer finds the pages in the page cache, except for the unread parts of holes. Each
 read there waits for a block server.
+
+## A file that is opened for each read
+
+`benchmarks.reading.formats --size 400MB` gave its worst figure for an RNTuple through the mount, 30 ms away: 2.34 and 2.38 times a local file. uproot opens
+such a file for each page. One run each:
+
+| Cause | Change | After |
+| --- | --- | --- |
+| Each open made a stream, and closed it on joining the shared one. The shared stream's own close then looked like a repeated one, and forgot its candidate, so the scan went unrecognized. | The unused stream is dropped. | |
+| The first read from each server took three round trips. | A remote file above 8 MiB gets its row's connections at its open. | 1.84, with the row above |
+| The window of 48 MiB was two clusters of a reader that takes a third. | It counts the reader's own bytes. | 1.74 |
+| A close cancelled the window's move, which follows a request by 15 ms. | It only stops the extrapolation. | 1.63 |
+
+Beside the data it fell from 1.33 and 1.43 to 1.09. A TTree went from 1.45 to 1.24 far and from 1.13 to 1.04 near. What remains far away is 35 dependent reads of metadata, half of them
+the second part of a buffered read. Padding each unpredicted read by 32 KiB would save those; we did not build it.

@@ -95,3 +95,17 @@ We first took `_raw_spin_unlock_irqrestore`, 15% of the profile, for wake-ups. I
 - **A remote API task** waits 120 to 140 ms for its first request on idle disks, of which slow start takes two round trips. Its connections cannot be
   older than its process. It now opens them to its own file's row, parity included: a server that it had not expected answered after 102 instead of 36 ms.
 - **Busy cores.** A request for a hole takes 0.3 to 1 ms, but 5 to 20 ms when the mount's threads wait for a core. A scan makes about four for each 128 MiB.
+
+## Holes, memory and CPU time, measured again
+
+Three workers at 20% coverage, with each `pread` timed in the worker and each request in the mount. A task of 6 s waited 120 to 210 ms.
+
+| Part | Share of the task's time |
+| --- | --- |
+| Hits in the page cache | 1.1 to 1.9%, with the load of the rest of the machine |
+| About 50 requests for holes: the handler's CPU time; its whole duration | 0.26%; 0.44% |
+| Reads of 3 to 20 ms | Most were outside the handler, and many at offsets without a hole. No request waited for the read-ahead's lock. |
+
+So we suspected the holes wrongly: the long reads wait for a core. Smaller or rarer holes would gain 0.1 to 0.2 points by arithmetic, and were not built.
+A mount's 2.7 CPU s for 2 GB of span in two passes are the I/O thread 1.05, the requester 0.7, the replies 0.5 and the start 0.35. About 0.35 of that faults in the buffer, which
+with its 512 MiB is most of a mount's 640 to 750 MB. Both figures are unchanged.

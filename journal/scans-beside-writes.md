@@ -25,6 +25,8 @@ The real case above fell from 6.7 to 4.2%, in one run each on five cores that we
 - **The buffers were the cause.** A write waits for its turn longest on the busiest disk, and held a quarter of that disk's buffers meanwhile.
   We first blamed the 0.1 s for which a write has the disk. Change 3 without change 2 gained nothing, since it made writes hold the buffers longer.
 - **The cost.** At these loads 80 to 90% of the written blocks pass through the page cache, at [0.7 CPU-s/GB](block-cpu.md). On saturated disks, writes got 5 to 13% less done.
+- **Change 1 stops at 300 MB/s of span.** At 500 MB/s beside slow disks, three of six real runs with it waited 8 to 19%, because the page cache's fill fell behind during a
+  first pass. Without it, one of five waited 5.6%. Without a slow disk, four runs each gave 2.6 to 4.4% and 2.6 to 3.2%.
 
 ## What failed
 

@@ -25,6 +25,8 @@ _FIRST_LOAD_LENGTH = 3
 """In stripes. All workers of a job start together, and whole runs would make the last of them wait for a second."""
 _MAX_SINK_LEAD = 192 * BLOCK_SIZE
 """A sink gets its blocks from the buffer, so its lead only has to cover this process's own delays."""
+_MAX_WHOLE_RUN_RATE = 300e6
+"""A faster scan leaves a run within 0.5 s anyway, and its sink would fall behind during the bursts."""
 _CLUSTER_SIZE = 32 * BLOCK_SIZE
 """Covers a cluster of events, which a reader takes at once."""
 _PINNED_SIZE = 3 * _CLUSTER_SIZE
@@ -209,7 +211,8 @@ class Window:
         kept_count = min(look_behind_count, first - old_requested.start)
         kept_count *= bool(old_requested) and old_requested.start <= first <= old_requested.stop
         end = self._count_blocks(target.position + target.unseen_span + target.fetch_distance)
-        if end and self.sink and self._has_local_reservation and self._division_count == 1:
+        has_sink_of_whole_blocks = self.sink and self._division_count == 1
+        if end and has_sink_of_whole_blocks and self._has_local_reservation and target.rate <= _MAX_WHOLE_RUN_RATE:
             # A server that sends a whole run at once needs no slots to hold it, and so can load it at any idle moment.
             run_end = min(self.file.source.get_run_end(end - 1), self._loaded_end)
             end = max(end, min(run_end, self._count_blocks(self.max_size)))
