@@ -77,3 +77,11 @@ def test_mounted_scan_that_no_link_can_serve_keeps_waiting_for_local_space(creat
 def test_invalid_read_fraction_is_rejected(create_model, fraction):
     with pytest.raises(UsageError, match="invalid read fraction"):
         create_model({"a": 1}).submit("/data/a", read_fraction=fraction)
+
+
+def test_tasks_of_a_scan_keep_waiting_for_local_space(create_model):
+    model = create_model({"a": 77, "b": 4})
+    model.run_job("/data/b", kind=JobKind.STAGE, site="west")
+    first = model.wait_for_state(model.submit("/data/a", runtime=30), "running")
+    view = model.run_job("/data/b", files_per_task=1, worker_count=2, runtime=2, time_limit=10, read_fraction=0.5)
+    assert view.started_at > first.started_at + 30

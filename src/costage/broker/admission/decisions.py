@@ -157,7 +157,9 @@ class Decider:
         """A job that may miss its rate over a link waits while others run, and without a timeout if it would."""
         now, space, claim = self.timeline.now, self.space, self.space.claims.get(site)
         is_overdue = claim and now > claim.claimed_at + MAX_LOCAL_WAIT_FRACTION * job.time_limit
-        if space.is_idle or (is_overdue and not self.costs.needs_local_reads(job)):
+        # A task needs little space, and one remote task is enough for its job to miss its rate.
+        is_task_scan = job.spec.files_per_task and self.costs.get_known_cost(job)
+        if space.is_idle or (is_overdue and not (is_task_scan or self.costs.needs_local_reads(job))):
             return False
         return size < _MAX_LOCAL_FRACTION * space.get_input_capacity(site) and space.cache.is_site_writable(now, site)
 
@@ -171,6 +173,7 @@ class Decider:
             is_remote.any()
             and self.costs.may_be_sparse(job, site)
             and self._may_wait_for_local_space(job, site, job.total_size)
+            and self.space.fits_site(job_input, site)
         ):
             return True
         if is_first.all() or not is_remote[is_first].any():
@@ -210,7 +213,10 @@ class Decider:
         else:
             decision = self._build_wait(proposal, self.gate.describe_staging(now, proposal, is_missing))
             max_wait = _MAX_FILL_WAIT_FRACTION * self.runtimes.predict_runtime(proposal.job)
-            is_stalled = now - booking.progressed_at > 2 * (decision.ready_at - now) + _FILL_LATENCY
+            # Fills yield to the scans of other jobs, which must not send a further scan over a link.
+            may_scan = self.costs.may_be_sparse(proposal.job, proposal.site)
+            timeout = _FILL_LATENCY + may_scan * MAX_LOCAL_WAIT_FRACTION * proposal.job.time_limit
+            is_stalled = now - booking.progressed_at > 2 * (decision.ready_at - now) + timeout
             is_final = decision.ready_at - now <= max_wait and not is_stalled
             if self._may_bypass_fills(proposal.job_input):
                 remote = self.pool.bypass_fills(proposal, is_missing)
