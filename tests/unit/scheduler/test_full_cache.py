@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from costage.model.jobs import JobKind, RevokePolicy
 from costage.model.records import Replica, ReplicaState
 from costage.mover.scheduler import DriveScheduler
+from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import CancelJob
 from costage.testbed.topology import Server, Site, Tape
 
@@ -149,6 +150,19 @@ def test_buffered_files_leave_a_spool_whose_disk_is_smaller_than_configured(crea
     job_ids = [model.submit(f"/data/*/*[{digits}]") for digits in ("02468", "13579")]
     for job_id in job_ids:
         assert not model.wait_for_state(job_id, "completed", timeout=200).notices
+
+
+def test_admitted_job_gets_a_drive_whose_spool_is_full_of_files_without_space(create_model):
+    model = create_model({"a": 47, "b": 34}, sites=ONE_CACHE_SITES, tape=Tape(drives=1), recall_window=86400)
+    mover = replace(model.config.movers[0], spool_capacity=4 * 50 * 10**6)
+    model.drives[mover.name].scheduler = DriveScheduler(model.config, mover)
+    model.run_job("/data/b/00[012]*", kind=JobKind.STAGE)
+    model.submit("/data/b", user="blocked", worker_count=20)
+    model.sites["east"].usable_cpu_count = 0
+    model.core.scheduler.stager.buffer_files(model.now, "east", list(range(77, 81)))
+    job_id = model.submit("/data/a", kind=JobKind.STAGE)
+    model.call(SetJobPriority(str(job_id), 5))
+    assert model.wait_for_state(job_id, "completed", timeout=100).attempt == 0
 
 
 def test_save_waits_for_a_job_that_is_about_to_end(pinning_model):

@@ -219,12 +219,17 @@ class BestEffortStager:
             present = index.sealed[file_id] | index.incomplete[file_id] ^ index.damaged[file_id]
             # The file waits in its spool rather than evict a queued job's data, while any job will release space.
             is_overdue = now > recall.requested_at + self._context.config.server_lost_timeout
-            is_stuck = is_overdue and not self._context.state.job_plans
             # Only a full spool, which stops its drive, justifies the loss of a queued job's retained files.
-            is_blocking = is_stuck and any(
-                stall_time > self._context.config.server_lost_timeout and not self._tape.deferred_ids.get(mover)
-                for mover, stall_time in self._tape.stall_times.items()
+            # An admitted job then releases nothing, since it may wait for that drive.
+            is_blocking = (
+                is_overdue
+                and not self._space.has_workers
+                and any(
+                    stall_time > self._context.config.server_lost_timeout and not self._tape.deferred_ids.get(mover)
+                    for mover, stall_time in self._tape.stall_times.items()
+                )
             )
+            is_stuck = is_blocking or (is_overdue and not self._context.state.job_plans)
             allowances = [UNNEEDED, *[RECALLABLE] * bool(index.pinned[file_id] or is_stuck), *[UNPINNED] * is_blocking]
             for allowance, site in itertools.product(allowances, self._list_sites(now, recall.site)):
                 bit = index.site_bits[site]

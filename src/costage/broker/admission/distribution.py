@@ -45,12 +45,12 @@ class Distributor:
             is_available = is_available & (is_claimed | (index.sealed[file_ids] & bit > 0))
         is_pinned = index.pinned[file_ids] & bit > 0
         is_needed = self._space.cache.order.get_queued_sites(file_ids) & bit > 0
-        rows = np.flatnonzero(is_available & is_needed & ~is_pinned & (times < math.inf))
+        rows: Integers = np.flatnonzero(is_available & is_needed & ~is_pinned & (times < math.inf))
         rows = rows[times[rows].argsort(kind="stable")]
         capacity = USABLE_FRACTION * self._space.get_input_capacity(site) - sizes[is_pinned].sum()
         rows = rows[sizes[rows].cumsum() <= capacity]
         transfer_ends = (sizes[rows] * (index.sealed[file_ids[rows]] & bit == 0)).cumsum() / model.delivery_rate
-        return rows[: np.flatnonzero(times[rows] - transfer_ends < _LEAD_TIME).max(initial=-1) + 1]
+        return np.take(rows, np.arange(np.flatnonzero(times[rows] - transfer_ends < _LEAD_TIME).max(initial=-1) + 1))
 
     def deliver_due_files(self, now: float) -> None:
         """While space is ample, admission copies the files that are in another cache."""

@@ -76,6 +76,10 @@ class SpacePlanner:
     def list_writable_sites(self, now: float) -> list[str]:
         return [site for site in self._index.site_bits if self.cache.is_site_writable(now, site)]
 
+    @property
+    def has_workers(self) -> bool:
+        return any(each.started_at is not None and each.held_worker_count for each in self._bookings.values())
+
     def _is_active(self, booking: Booking, deferred_ids: list[int]) -> bool:
         if booking.started_at is not None and booking.held_worker_count:
             return True

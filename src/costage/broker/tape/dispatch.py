@@ -98,7 +98,12 @@ class RecallDispatcher:
             if not any(replica.state is ReplicaState.SEALED for replica in files.list_replicas(result.file_id))
         )
         reply = self._list_orders(now, report.mover)
-        kept_ids = self._spool_copies.select_files(report.mover, sum(order.file.size for order in reply.orders))
+        # An eviction turns a kept file into an order without a destination, and those must leave room for a read.
+        passing_size = sum(order.file.size for order in reply.orders if order.destination)
+        margin = max(max((queue.max_file_size for queue in tape.list_queues()), default=0) - passing_size, 0)
+        kept_ids = self._spool_copies.select_files(
+            report.mover, margin + sum(order.file.size for order in reply.orders)
+        )
         return replace(reply, unsealed_file_ids=unsealed_ids, kept_file_ids=kept_ids)
 
     def _record_result(self, now: float, mover: str, result: RecallResult) -> None:
