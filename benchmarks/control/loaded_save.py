@@ -15,6 +15,7 @@ from benchmarks.disks import cluster
 from benchmarks.disks.readers import run_background_readers
 from costage.client.session import Session
 from costage.model.units import parse_size
+from costage.testbed import ArchiveFile
 from costage.testbed.tape_content import generate_content
 
 READER_FILE_SIZE = 300 * 10**6
@@ -56,13 +57,21 @@ def main() -> None:
     parser.add_argument("--writer-count", type=int, default=4, help="they save at the same time")
     parser.add_argument("--disk-count", type=int, default=4)
     parser.add_argument("--reader-count", type=int, default=7, help="each reads 50 MB/s")
+    parser.add_argument("--staged-count", type=int, default=0, help="files of 300 MB that are staged meanwhile")
     arguments = parser.parse_args()
     options = cluster.Options(arguments.disk_count, 1, 0, 0, 1e9, Path(tempfile.gettempdir()), (), (), (), ())
     dataset = cluster.build_dataset("data", arguments.reader_count, READER_FILE_SIZE)
-    sites = [cluster.build_disk_site(options, name, dataset) for name in (cluster.CACHE_SITE, cluster.OTHER_SITE)]
+    staged = cluster.build_dataset("staged", arguments.staged_count, READER_FILE_SIZE)
+    sites = [
+        cluster.build_disk_site(options, name, dataset | staged) for name in (cluster.CACHE_SITE, cluster.OTHER_SITE)
+    ]
     with cluster.start_testbed(options, sites) as testbed:
         cluster.cache_dataset(testbed, cluster.CACHE_SITE, dataset)
+        testbed.archive_files(ArchiveFile(path, size, "STAGED") for path, size in staged.items())
         with run_background_readers(testbed, dataset) as readers:
+            if staged:
+                command = ["costage", "stage", "/staged", "--site", cluster.CACHE_SITE]
+                testbed.run_command(cluster.CACHE_SITE, command, check=True)
             durations = testbed.run_function(
                 cluster.CACHE_SITE, time_saves, arguments.count, arguments.size, arguments.writer_count
             )

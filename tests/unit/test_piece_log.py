@@ -12,10 +12,15 @@ import pytest
 
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.group_commit import GroupCommitter
-from costage.blockserver.disk.store import PieceStore
+from costage.blockserver.disk.operations import DiskAccount
+from costage.blockserver.disk.runs import RunTable
+from costage.blockserver.disk.scheduler import DiskScheduler
+from costage.blockserver.disk.store import PendingWrite, PieceStore
+from costage.blockserver.disk.writeback import Writeback
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.protocol.block import DiskError, PieceKey
 from costage.protocol.block_admin import SmallPiece
+from costage.protocol.capabilities import RequestClass
 from tests.block_servers import create_block
 from tests.unit.test_piece_store import check_accounting, fail_calls, intercept_calls, write_blocks
 
@@ -141,3 +146,22 @@ async def test_backlog_of_a_slow_disk_is_bounded(tmp_path, monkeypatch):
         results = await asyncio.gather(*(committer.write_pieces([piece]) for piece in pieces))
         assert results == [[True]] * 3 + [[False]] * 2
         assert await committer.write_pieces(pieces[3:]) == [True, True]
+
+
+@pytest.mark.parametrize("is_output", [False, True])
+async def test_last_run_of_an_output_precedes_the_other_writes(tmp_path, is_output):
+    store, operations, writes = PieceStore(tmp_path, 100 * BLOCK_SIZE), [], []
+    writeback = Writeback(store, RunTable(1, None), [], operations.append)
+    for turn in (1, 2):
+        writes.append(write := PendingWrite(PieceKey(turn, 1)))
+        for number in range(3):
+            store.write_block(write, create_block(write.key, number, BLOCK_SIZE))
+            await writeback.record_block(write, DiskAccount(RequestClass.RESERVED_WRITE, last_turn=turn))
+    finishes = asyncio.gather(writeback.finish_write(writes[0]), writeback.finish_write(writes[1], is_output=is_output))
+    await asyncio.sleep(0)
+    scheduler = DiskScheduler(RunTable(1, None))
+    for operation in operations:
+        scheduler.add_operation(0.0, operation)
+        operation.callbacks[0](None)
+    await finishes
+    assert scheduler.start_operation(0.0) is operations[is_output]

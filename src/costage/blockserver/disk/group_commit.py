@@ -45,7 +45,7 @@ class GroupCommitter:
     async def commit_write(self, write: PendingWrite, block_count: int, record: bytes, account: DiskAccount) -> None:
         """An output's writer waits for its commit, whose five disk commands would each queue behind a reader's run."""
         disk, store = self._disk, self._disk.store
-        await disk.writeback.finish_write(write)
+        await disk.writeback.finish_write(write, is_output=bool(record))
         if (
             record
             and 0 < write.reserved_bytes <= MAX_LOGGED_SIZE

@@ -110,9 +110,11 @@ class Writeback:
         while progress.operation_count and self._unsubmitted_size + self._submitted_size > self._max_dirty_size:
             await self._has_progressed.wait()
 
-    async def finish_write(self, write: PendingWrite) -> None:
+    async def finish_write(self, write: PendingWrite, *, is_output: bool = False) -> None:
         """Return when what remains for the commit's fsync takes less than a seek."""
         if progress := self._writes.get(write):
+            if is_output:  # Its job holds its slots until the commit. A new account has the first turn of its class.
+                progress.account = DiskAccount(progress.account.base_priority)
             if progress.slots or progress.unsubmitted_size > _MAX_FSYNC_SIZE:
                 self._submit_run(write, is_last=True)
             self.discard_write(write)
