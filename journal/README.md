@@ -126,6 +126,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [task-contract-trial](task-contract-trial.md) | An independent trial of the task contract |
 | [task-dispatch](task-dispatch.md) | Handing out tasks |
 | [pilots](pilots.md) | One connection in place of the job directory; Slurm arrays |
+| [pooled-disks](pooled-disks.md) | Disk time from any site that has the files; why `--site any` missed its rate |
 | [whole-results-review](whole-results-review.md) | A second reading of the correctness fixes |
 | [worker-metering](worker-metering.md) | Measuring a worker's waiting |
 | [worker-results](worker-results.md) | When a worker's result is whole |

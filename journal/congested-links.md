@@ -11,3 +11,10 @@ the backlog, widened again, and started tasks that the link could not carry. The
 
 A link that congests while it is idle is still unknown to its first readers. They cause a backlog within a second or two; those that starve run again.
 A task job's remote files now move to a local copy as soon as there is one, and to any other copy if their link is overloaded.
+
+## An idle link
+
+The first readers of an idle link now are its probe too: a job's tasks take a quarter of it, and twice as much every 2 s, or twice its present load.
+On a link at 15%, a simulated task then gets more than half of its rate. The steps belong to the job and not to the link, because a trickle of other
+traffic proves nothing. They follow time and not load, or a job that reads less than it reserved would never widen. A job without tasks starts jointly
+and cannot take steps; the steps kept such jobs waiting, so they are exempt.

@@ -144,6 +144,13 @@ def test_vector_scan_reads_remotely_at_once_only_if_it_is_declared(create_pool, 
     assert not get_remote_rate(model, first_id)
 
 
+def test_measured_scan_stays_at_its_site_however_long_it_is_narrowed(create_pool):
+    model = create_pool()
+    job_id = submit_reader(model, 40, 4, command=("scan",), files_per_task=1, time_limit=60)
+    model.wait_for_state(job_id, "completed")
+    assert not model.runs[job_id].has_remote_reads
+
+
 def test_declared_mounted_scan_waits_for_the_disks_of_its_site(create_pool):
     model = create_pool()
     model.wait_for_state(submit_reader(model, 8, 4, read_fraction=0.25), "running")

@@ -76,12 +76,11 @@ class DiskPool:
         )
         if job.spec.kind is not JobKind.COMPUTE or has_missed_rate:
             return False
-        cost = costs.get_known_cost(job)
-        if cost and cost.link_factor > _MAX_STREAM_FACTOR:  # A mounted scan would move its whole span.
-            return False
-        # An undeclared job that seeks may read at random, with a round trip for each read.
-        is_predictable = cost and (cost.disk_factor <= _MAX_STREAM_FACTOR or job.spec.read_fraction)
-        return bool(is_predictable) or (self.is_overdue(job_input) and not costs.has_starved(job))
+        if not (cost := costs.get_known_cost(job)):
+            return self.is_overdue(job_input) and not costs.has_starved(job)
+        # An undeclared job that seeks may read at random, and a mounted scan would move its whole span.
+        is_predictable = cost.disk_factor <= _MAX_STREAM_FACTOR or job.spec.read_fraction is not None
+        return is_predictable and cost.link_factor <= _MAX_STREAM_FACTOR
 
     def bypass_fills(self, proposal: Proposal, is_missing: Booleans) -> Proposal:
         """Give the missing files any source that has them, first the one at which most workers could read."""

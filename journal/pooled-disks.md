@@ -1,0 +1,84 @@
+# One pool of disks
+
+**Problem.** At the first user's sizes the two sites with 20 disks queued jobs for hours at 400 jobs a day, while the disks of the large
+sites and of the archive idled. A plan already named a source for each file, but chose it by cache space and link rate only.
+
+**The difficulty is that a job's pattern is unknown until it has read for 3 s.** A sequential reader holds its rate over a link, a mounted scan
+moves its whole span, and a random reader pays a round trip for each read. So the jobs that move are those that already run and are measured, and
+they leave the local disks to the new ones. `pool.py` divides a job's readers, and `shifter.py` decides whose move.
+
+## Who may read remotely
+
+Simulated `steady` at 720 jobs an hour with `--disk-efficiency 0.7`, seeds 1 to 4. The simulation has no model of a remote scan's waits, so
+the last column counts the exposure. Before pooling, three of these seeds pass 480 jobs an hour, and two pass 600.
+
+| Policy | p95 turnaround, s | Scans with remote reads, of 30 |
+| --- | --- | --- |
+| Measured sequential readers | 84, 67, 76, 63 | 0 |
+| Also unmeasured jobs, at once | 64, 57, 62, 65 | 4 to 8 |
+| Also measured scans through the API | 71, 58, 63, 58 | 7 to 14 |
+| Sequential readers, and the others after half of their time limit | 74, 62, 70, 62 | 0 or 1 |
+
+The first three rows had a bug that overbooked local task jobs (below). In real runs of the main benchmark, 11 of 16 jobs that missed their rate read
+remotely, and the figure allows 5% of misses. So the faster policies were rejected. The last was chosen, but without measured scans that are not
+declared: their costs do not tell them from random readers. The timeout matters in the week, where fills into a busy small site took up to 7 hours: on one day
+with 600 jobs and files of 6 GB, it took the p95 from 12,219 to 9,511 s (seed 1; measured scans could still move).
+
+`benchmarks.disks shifting` moves real readers 30 ms away in the middle of a file. Single runs on four busy cores:
+
+| Slowest worker's wait | Alone | Moved |
+| --- | --- | --- |
+| Sequential, API; one of three workers for 10 s | 0.2% | 0.2% |
+| Sequential, mount; the same | 2.0% | 1.6% |
+| Declared scan of 35%, API; half of its bytes | 0.2% | 1.2% |
+| The same on the mount, allowed for this run only | 2.9% | 3.5%, with 1.5 link bytes for each byte that the job read |
+
+## Tasks
+
+An agent starts ready tasks in the order of their indexes, and the broker does not know which run. Tasks therefore move in the order of their index
+times the golden ratio, so that any consecutive ones have the same mix of sources, and a link is booked for the most tasks among `--workers`
+consecutive ones. Booking each link for the whole job would let a link of the week carry only two jobs.
+
+## What went wrong
+
+- **A wrong diagnosis.** The first week runs booked 30 disks and read with 12. We blamed the simulation's clock, on which measuring a job takes 300 s, and
+  built an option to shorten that. The cause was ours: a local task job was booked for all of its ready tasks, and the rule that caps a demand at the
+  site's capacity hid it. With that fixed, the option changed the p95 of half a day from 7,507 to 7,924 s, and it was deleted.
+- **That cap hid two more faults.** A job that exceeds its site "fits" an idle one, so readers returned to disks that could not carry them, and a task
+  job ran at full width beyond the disks. Both now compare the uncapped cost.
+- **A move also moves the running tasks.** Returning a task job to its site and narrowing it there left 47 running tasks on disks that had room for few,
+  and starved the newest job: 4 of 300 jobs were revoked. A move is now checked at the width that the job holds.
+- Each waiting job tried each running one, 22% of the time at 600 jobs a day. A shortage that no move relieves is now remembered for the round.
+
+## `--site any`
+
+Of 400 simulated jobs, 31 missed their rate, all of them scans of 4 GB/s of span with waits of 11 to 18%. They were sized for a site with 40 disks, and
+ran on one with 20, where the same cap let them start at once. A site whose disks the job is expected to exceed now ranks half a time limit later.
+
+## The main benchmark
+
+Simulated `one-machine`, as the change of the mean makespan. Each row compares a later stage of this work with the scheduler before it.
+
+| Seeds | Before | After |
+| --- | --- | --- |
+| 1 to 8 | 335 s | 351 s |
+| 9 to 16 | 332 s | 334 s |
+| 17 to 24 | 355 s | 341 s; 342 s without moves, and 343 s without the steps on links and the limit on width |
+
+The first row looked like a loss of 5%, but the standard error of each row is 6 to 10 s, and the mean of all is +1.5 s. `separate-machines` took
+1,270 and 1,248 s against 1,416 and 1,231 s.
+
+## What limits the week now
+
+At 600 jobs a day on seed 101, every site's bookable disk time is taken: 88 disks read, and recalls, outputs and fills write with much of the rest. The reserve for a
+host and the headroom take 24% of the disks. Two things would give more. A dataset that is read once is still copied to its job's site, which
+costs 3.25 times the disk time of a remote read. And eviction takes second replicas before any last one, however old, so it removes what pooling needs.
+
+The simulation's own profile is flat: rounds 33%, the tape plan 20%, reports 12%, eviction's scan 9%, movers 5%. `--step-factor` takes fewer steps, but
+delays every decision as much, and the cost for each file stays.
+
+## Not refused, and still refused
+
+Of 1,500 random jobs on 60 random clusters, no job with a process for each worker was refused that whole shares could place. The 93 others were
+reservations or processes with many threads. The broker cannot tell which of their threads reads a file, so all may read one source at once. Their
+client would have to choose among the copies.
