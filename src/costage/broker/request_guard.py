@@ -21,7 +21,7 @@ from costage.model.state import Change
 from costage.protocol import rpc_base
 from costage.protocol.conditions import ChangeTracker
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ReplyT
-from costage.protocol.upload_api import CommitUpload, CommitUploads
+from costage.protocol.upload_api import CommitBatch, CommitUpload
 from costage.protocol.user_api import get_output_subject
 
 RECEIPT_RETENTION = 3600.0
@@ -75,7 +75,7 @@ class RequestGuard:
                     f"{name} was first sent more than {RECEIPT_RETENTION:g} s ago: it may or may not have taken effect"
                 )
             # A recovered state that lacks a commit's receipt also lacks its output, so a repetition doubles nothing.
-            is_commit = isinstance(request, CommitUpload | CommitUploads)
+            is_commit = isinstance(request, CommitUpload | CommitBatch)
             recovered_at = max(self._context.state.recovered_at, self._context.state.emptied_at)
             if condition.first_time < recovered_at and condition.revision and not is_commit:
                 raise OutcomeUnknownError(

@@ -18,10 +18,11 @@ from costage.model.errors import (
     QuotaExceededError,
     ReservationRevokedError,
     TaskOverwriteError,
+    UploadExpiredError,
 )
 from costage.model.identity import Identity
 from costage.model.jobs import NOT_RESUMABLE_CODE, TASKS_LOST_CODE, JobKind, JobState, Notice, NoticeKind, RevokePolicy
-from costage.model.records import ReplicaState, UserPolicy
+from costage.model.records import ReplicaState, StateSource, UserPolicy
 from costage.model.segments import JOB_HISTORY_RETENTION, CatalogSegment, Segment, SegmentKind
 from costage.model.tasks import encode_task_set, find_counted_attempts
 from costage.protocol.admin_api import SetUserPolicy
@@ -29,6 +30,7 @@ from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
 from costage.protocol.service_api import AgentReport, JobReport
 from costage.protocol.upload_api import CommitUpload, FinishTask, ReserveUpload, UploadSpec
 from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.store.recovery import begin_recovery
 
 USER = Identity("demo")
 ROOT = "/outputs/demo"
@@ -93,6 +95,19 @@ def test_outputs_appear_together_and_once_across_a_failover(model):
     attempt.retry_tasks(0, 1, finished_tasks=b"")
     assert model.state.job_statuses[1].worker_indexes == (1,)
     assert list_names(model) == ["1/0/a", "1/0/b"]
+
+
+def test_task_finishes_although_the_state_is_recovered_during_its_inline_commit(model):
+    attempt = Attempt(model)
+    spec = UploadSpec("inline", f"{ROOT}/1/0/a", 100, True, "east", is_staged=True)
+    request = FinishTask(0, (), commits=(CommitUpload(spec, "adler32:00000001", True, ()),))
+    request.condition.renew(model.core.guard.tracker.get_revision(model.now))
+    model.advance(1)
+    begin_recovery(model.state, 2, model.now, StateSource.CONFIRMED)
+    with pytest.raises(UploadExpiredError):  # The client stages its outputs after this error, and after no other.
+        attempt.call(request)
+    attempt.call(FinishTask(0, attempt.stage_files("1/0/a")))
+    assert (list_names(model), model.get_job(1).completed_task_count) == (["1/0/a"], 1)
 
 
 def test_refused_publication_changes_nothing(model):
