@@ -125,6 +125,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [tape-plan](tape-plan.md) | Planning tape reads by cartridge |
 | [task-contract-trial](task-contract-trial.md) | An independent trial of the task contract |
 | [task-dispatch](task-dispatch.md) | Handing out tasks |
+| [pilot-start](pilot-start.md) | Where a pilot's start spends its CPU time, and why the target is missed |
 | [pilots](pilots.md) | One connection in place of the job directory; Slurm arrays |
 | [pooled-disks](pooled-disks.md) | Disk time from any site that has the files; why `--site any` missed its rate |
 | [whole-results-review](whole-results-review.md) | A second reading of the correctness fixes |

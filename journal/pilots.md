@@ -67,5 +67,3 @@ The agent's loop is full at this size. The profile is flat: a third of the loop 
 and no line of costage has more than a tenth. 5,000 heartbeats a second are the largest count, so the idle cost still grows with the
 workers. They exist for the notice within 5 s of a silent supervisor. The next step is to end pilots' connections in a second process, which
 forwards only events and silences.
-
-Not done: real workers on separate machines, HTCondor, and standard output as a saved output.

@@ -5,6 +5,7 @@ It needs root. Each figure is the time from the submission until the last worker
 
 import argparse
 import contextlib
+import fcntl
 import os
 import shutil
 import statistics
@@ -17,7 +18,7 @@ from benchmarks.pilots.slurm_cluster import NODES, SlurmCluster
 from costage.testbed import ArchiveFile, Server, Site, Tape, Testbed, Topology, wait_until
 
 # The worker then blocks without using a CPU, so that it keeps its slot.
-_SCRIPT = "touch {directory}/started/$$; read line < {directory}/release || true"
+_SCRIPT = "touch {directory}/started/${{COSTAGE_TASK_INDEX:-$$}}; exec flock --shared {directory}/release true"
 _VARIANTS = {
     "tasks": ({"files_per_task": 1}, []),
     "tasks with a mount": ({"files_per_task": 1}, ["{files}"]),
@@ -38,13 +39,17 @@ def submit_job(script: str, variant: str, worker_count: int, directory: Path) ->
     return submitted_at
 
 
+def list_final_states() -> set[str]:
+    return {job.wait(120).state for job in costage.Client().list_jobs(include_finished=True)}
+
+
 def measure_start(testbed: Testbed, slurm: SlurmCluster, variant: str, worker_count: int) -> float:
     with tempfile.TemporaryDirectory() as name:
         (started := Path(name, "started")).mkdir()
         (empty := Path(name, "empty")).mkdir()
-        os.mkfifo(release := Path(name, "release"))
         script = _SCRIPT.format(directory=name)
-        with release.open("r+b", buffering=0) as pipe:
+        with open(Path(name, "release"), "wb") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
             if variant in _VARIANTS:
                 submitted_at = testbed.run_function("east", submit_job, script, variant, worker_count, empty)
             else:
@@ -52,12 +57,9 @@ def measure_start(testbed: Testbed, slurm: SlurmCluster, variant: str, worker_co
                 slurm.run_command("sbatch", "--partition=costage", *options, f"--wrap={script}")
             wait_until(lambda: len(os.listdir(started)) == worker_count, 300, 0.5)
             duration = max(path.stat().st_mtime for path in started.iterdir()) - submitted_at
-            pipe.write(b"\n" * worker_count)
+            fcntl.flock(lock, fcntl.LOCK_UN)
             wait_until(lambda: not slurm.list_jobs(), 300, 0.5)
-        jobs = testbed.run_function(
-            "east", lambda: [job.wait(60).state for job in costage.Client().list_jobs(include_finished=True)]
-        )
-        assert set(jobs) == {"completed"}, jobs
+        assert testbed.run_function("east", list_final_states) == {"completed"}
     return duration
 
 
