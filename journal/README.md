@@ -104,6 +104,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [separate-machines](separate-machines.md) | Runs on separate machines |
 | [simulator](simulator.md) | The cluster simulator |
 | [small-files](small-files.md) | The block size of small files |
+| [inline-commits](inline-commits.md) | Small outputs cost one commit, and a disk syncs once for many |
 | [small-outputs](small-outputs.md) | Round trips of a small output |
 | [staging-pacing](staging-pacing.md) | Staging beside reserved reads |
 | [spool-copies](spool-copies.md) | Delivered files stay in the spool |

@@ -8,6 +8,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from costage.agent.storage.provisional import ProvisionalReplicas, issue_receipt
 from costage.broker.archiver import expire_job_segments, iterate_archivals
 from costage.broker.jobs.repetitions import check_repetition
 from costage.client import jobs
@@ -30,6 +31,7 @@ from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
 from costage.protocol.service_api import AgentReport, JobReport
 from costage.protocol.upload_api import CommitUpload, FinishTask, ReserveUpload, UploadSpec
 from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.store.pages import find_changed_pages
 from costage.store.recovery import begin_recovery
 
 USER = Identity("demo")
@@ -54,6 +56,14 @@ class Attempt:
 
     def save_file(self, name, **fields):
         return self.call(self.write_replicas(name, **fields))
+
+    def write_inline(self, name, size=100):
+        context, spec = self.model.core.context, UploadSpec(name, f"{ROOT}/{name}", size, True, "east", is_staged=True)
+        placements = ProvisionalReplicas(context.config, context.state, context.servers)
+        for replica in (replicas := placements.place_output(self.model.now, "east", int(next(upload_ids)), size, ())):
+            replica.synced_servers.update(replica.pieces)
+        receipt = issue_receipt(self.model.core._uploads._content_key, "demo", replicas)
+        return CommitUpload(spec, "adler32:00000001", True, (), write_receipt=receipt)
 
     def stage_files(self, *names):
         return tuple(self.save_file(name, overwrite=True, is_staged=True).content_id for name in names)
@@ -753,3 +763,38 @@ def test_record_of_an_unfinished_job_outlives_its_segment_while_it_has_files(mod
         model.state.apply(change)
     context.namespace.catalog.unload_segments([record])
     assert (context.namespace.find_job(1) is not None, record.segment_id in model.state.segments) == (is_kept, False)
+
+
+@pytest.mark.parametrize("cause", ["no receipt", "quota", "existing output"])
+def test_declined_inline_output_changes_nothing_of_its_task(model, cause):
+    attempt = Attempt(model)
+    staged_ids, commits = attempt.stage_files("1/0/a"), [attempt.write_inline("1/0/b"), attempt.write_inline("1/0/c")]
+    if cause == "no receipt":
+        commits[1] = replace(commits[1], write_receipt=None)
+    elif cause == "quota":
+        model.call(SetUserPolicy(UserPolicy("demo", output_quota=299)))
+    else:
+        attempt.save_file("1/0/c")
+    model.core.take_changes()
+    with pytest.raises(UploadExpiredError):
+        attempt.call(FinishTask(0, staged_ids, commits=tuple(commits)))
+    assert [type(change).__name__ for change in model.core.take_changes()] == ["Receipt"]
+
+
+def test_inline_and_staged_outputs_finish_a_task_once_without_rewriting_its_job(model):
+    attempt, state = Attempt(model), model.core.context.state
+    request = FinishTask(0, attempt.stage_files("1/0/a"), commits=tuple(map(attempt.write_inline, ["1/0/b", "1/0/c"])))
+    model.core.take_changes()
+    attempt.call(request)
+    changes = model.core.take_changes()
+    assert "JobStatus" not in {type(change).__name__ for change in changes}
+    assert find_changed_pages([state.job_statuses[1]]) <= find_changed_pages(changes)
+    assert state.job_statuses[1].finished_tasks == encode_task_set([0])
+    assert sorted(state.outputs) == [f"{ROOT}/1/0/{name}" for name in "abc"]
+    assert [len(state.files.list_replicas(each)) for each in {each.file_id for each in state.outputs.values()}] == [
+        2
+    ] * 3
+    attempt.call(request)
+    assert not model.core.take_changes()
+    with pytest.raises(ConflictError):
+        attempt.call(FinishTask(0, (), commits=(attempt.write_inline("1/0/d"),)))
