@@ -13,11 +13,13 @@ For speed, a scratch C copy of `Schedule` priced the plans, at 200 moves a simul
 | `one-machine`, seeds 1 to 16, whose traces guided the work: makespan | 354 s | 349 s (-4.5 ± 4.7) |
 | Mounts; seconds after the last read | 12.6; 68 | 13.5; 58 |
 | Scans that read remotely, of 13; GB on links | 2.7; 156 | 1.8; 155 |
-| `separate-machines`, seeds 1 to 8 without 6: makespan | 1,202 s | 1,227 s |
-| Scans that read remotely | 5.5 | 3.1, with seed 6 |
+| `separate-machines`, seeds 1 to 8: makespan | 1,231 s | 1,221 s |
+| Scans that read remotely | 5.5 | 4.3 |
 
 **No shorter makespan is shown, and the targets of 313 and 1,117 s are missed. Copies did not fall.** Fewer scans read remotely at an
-unchanged makespan; local reads without any timeout had cost 15 s. Seed 6 hung, as described below. The table precedes that fix.
+unchanged makespan; local reads without any timeout had cost 15 s. In a first batch on separate machines, seed 6 hung, as described below,
+and the others took 25 s longer than before. The table has the batch after that fix, with the mean of three runs for seed 6; its `one-machine` rows precede the fix.
+Seeds 9 to 16 then took 919 to 1,905 s, with a mean of 1,293 s. None of these 18 runs lost a job.
 
 ## What was kept
 
@@ -63,7 +65,7 @@ I did not measure whether that is the difference. In later batches of 64 runs:
 | Stripes of 7+2 on five hosts, so that a lost disk's blocks spread over all hosts | -4 ± 5 |
 
 **No heuristic was deleted.** The moves for a claimant gain nothing here, but two tests of a full cache without a plan need them.
-Each more cautious model added mounts and seeks, and lost more than it saved. Twice the weight of turnarounds split a mount that two jobs should share.
+Each more cautious model added mounts and seeks, and lost more than it saved. Twice the weight of turnarounds, with a higher price of space, split a mount that two jobs should share.
 
 ## Two ways to lose jobs, and one hang
 
@@ -73,7 +75,7 @@ Each more cautious model added mounts and seeks, and lost more than it saved. Tw
 - Evictions to a spool filled it with 11.7 of 12 GB that had no destination. Its drive stopped, admitted jobs waited for that drive, and
   the eviction that would free the spool waited for those jobs. It now waits only for running workers, and kept files leave room for one read.
 
-Open: in 1 of about 40 full-size runs, a job that needs 57 of a site's 61 GB was refused after its files had been read. Its idle plan fits the site, but not every server.
+Open: in 1 of about 60 full-size runs, a job that needs 57 of a site's 61 GB was refused after its files had been read. Its idle plan fits the site, but not every server.
 
 ## What stands in the way
 
