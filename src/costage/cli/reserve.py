@@ -20,6 +20,8 @@ from costage.client.jobs import Reservation
 from costage.model.errors import CostageError, UsageError
 from costage.model.jobs import NOTICE_PERIOD, JobKind, JobState
 
+_FORWARDED_SIGNALS = (signal.SIGTERM, signal.SIGHUP)
+
 
 def _stop_at_end(
     reservation: Reservation, reporter: JobReporter, process: subprocess.Popen[bytes], grace: float
@@ -42,11 +44,16 @@ def _run_command(arguments: list[str], reservation: Reservation, reporter: JobRe
             "COSTAGE_SITE": reservation.storage_options["site"],
             "COSTAGE_JOB_ID": str(reservation.id),
         }
+        # The terminal sends SIGINT to the command too, which decides what it means. Unlike SIG_IGN, exec resets this.
+        signal.signal(signal.SIGINT, lambda *_: None)
+        early_signals: list[int] = []
+        for number in _FORWARDED_SIGNALS:
+            signal.signal(number, lambda number, _: early_signals.append(number))
         process = subprocess.Popen(arguments, env=environment)
-        # The terminal sends SIGINT to the command too, which decides what it means.
-        signal.signal(signal.SIGINT, signal.SIG_IGN)
-        for number in (signal.SIGTERM, signal.SIGHUP):
+        for number in _FORWARDED_SIGNALS:
             signal.signal(number, lambda number, _: process.send_signal(number))
+        for early_number in early_signals:
+            process.send_signal(early_number)
         threading.Thread(target=_stop_at_end, args=(reservation, reporter, process, grace), daemon=True).start()
         exit_status = process.wait()
         for number in (signal.SIGINT, signal.SIGTERM):
