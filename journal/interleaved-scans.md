@@ -43,5 +43,5 @@ such a file for each page. One run each:
 | The window of 48 MiB was two clusters of a reader that takes a third. | It counts the reader's own bytes. | 1.74 |
 | A close cancelled the window's move, which follows a request by 15 ms. | It only stops the extrapolation. | 1.63 |
 
-Beside the data it fell from 1.33 and 1.43 to 1.09. A TTree went from 1.45 to 1.24 far and from 1.13 to 1.04 near. What remains far away is 35 dependent reads of metadata, half of them
+Beside the data it fell from 1.33 and 1.43 to 1.09 and 1.25. A TTree went from 1.45 to 1.24 and 1.22 far, and from 1.13 to 1.04 and 1.09 near. What remains far away is 35 dependent reads of metadata, half of them
 the second part of a buffered read. Padding each unpredicted read by 32 KiB would save those; we did not build it.

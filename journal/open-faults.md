@@ -84,6 +84,9 @@ around a failed server may fetch 15 MiB instead of 8.
 - [One cached reader](read-cost.md) gets 54% of a raw socket, sparse cached reads less than half of the release's rate, and paced reads cost 3.1 CPU-s/GB.
 - Planning slices have a p99 of 62 to 82 ms, and simulated mean turnaround rose from 1,973 to 3,806 s.
 - At the [design target](control-plane-scale.md#after-the-schedulers-rewrite) with tasks, a saturated agent makes a small job behind 5,000 others take 2.3 s. At a tenth of the size, that phase timed out in one of three runs, cause unknown.
+- Scans miss their rate on an overbooked site or link, and [no order of disk operations helps](scans-beside-writes.md#what-failed). An unmeasured scan of 11% costs twice its booking.
+- A mounted scan at 500 MB/s of span sometimes loses its first pass beside a slow disk, and [a mount's CPU time and memory](mounted-scans.md#holes-memory-and-cpu-time-measured-again) are unchanged.
+- A lost host costs a remote vector scan [1.1 s](source-decoding.md#results).
 - 500 concurrent downloads are slower than before their memory was bounded, and each close of an output on the mount scans all of its
   writer's descriptors; see [large inputs](large-inputs.md).
 - The release and XCache were measured at full rate before [the links carried their rate](separate-machines.md#the-link-forwarder). Repeat both.
