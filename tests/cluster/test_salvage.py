@@ -1,11 +1,17 @@
 """If the log archive is lost too, a backup applies, no unknown piece is deleted, and `admin salvage` names outputs."""
 
+import asyncio
+import contextlib
+import os
 from pathlib import Path
 
 import pytest
 
 import costage
 from costage.blockserver.disk.store import parse_piece_name
+from costage.cli.admin._salvage import salvage_outputs
+from costage.model.errors import UnavailableError
+from costage.store.salvage import Salvage
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.cluster.test_restore import (
@@ -41,6 +47,20 @@ def read_recovered_outputs(directory):
     return {entry.path.rpartition("/")[2].partition("-")[2]: client.open(entry.path).read() for entry in entries}
 
 
+def salvage_beside_a_writer(name):
+    """Replace the output `name` while the salvage reads its former version."""
+    read_output = Salvage.read_output
+
+    async def replace_and_read(salvage, found, target):
+        if found.manifest.path == f"/outputs/demo/{name}":
+            await asyncio.to_thread(write_outputs, {name: "second version"})
+        await read_output(salvage, found, target)
+
+    Salvage.read_output = replace_and_read
+    with contextlib.suppress(UnavailableError):  # It asks for a repetition.
+        asyncio.run(salvage_outputs(Path(os.environ["COSTAGE_CONFIG"]), may_discard=False))
+
+
 def test_backup_applies_and_salvage_saves_later_and_moved_outputs(testbed, tmp_path):
     def get_generations():
         state = load_state(config)
@@ -49,11 +69,11 @@ def test_backup_applies_and_salvage_saves_later_and_moved_outputs(testbed, tmp_p
     config, backup = testbed.config, tmp_path / "backup"
     testbed.archive_files([ArchiveFile("/data/a", FILE_SIZE)])
     testbed.run_function("east", read_archive_files, ["/data/a"])
-    testbed.run_function("east", write_outputs, {"old/moved": "moved", "lost/result": "lost"})
+    testbed.run_function("east", write_outputs, {"old/moved": "moved", "old/replaced": "first", "lost/result": "lost"})
     lost_id, former_generations = get_content_id(testbed, "lost/result"), testbed.run_function("east", get_generations)
     run_admin_command(testbed, "backup", backup)
     expected_backup = backup.read_bytes()
-    # Narrower layouts give both outputs new replicas, and are unknown to the backup.
+    # Narrower layouts give these outputs new replicas, and are unknown to the backup.
     run_admin_command(testbed, "drain", "server-east-3", "server-west-3")
     assert former_generations.isdisjoint(testbed.run_function("east", get_generations))
     wait_until(
@@ -95,6 +115,7 @@ def test_backup_applies_and_salvage_saves_later_and_moved_outputs(testbed, tmp_p
     assert "could not save" in run_costage(testbed, "admin", "salvage", user="admin").stderr
     assert all(path.exists() for path in piece_paths if parse_piece_name(path.name)[0] == degraded_id)
     run_admin_command(testbed, "quota", "demo", "--outputs", "1TB")
+    testbed.run_function("east", salvage_beside_a_writer, "old/replaced")
     run_admin_command(testbed, "salvage")
 
     expected = {name: generate_content(name, 0, FILE_SIZE) for name in ("whole", "degraded")}
@@ -102,7 +123,7 @@ def test_backup_applies_and_salvage_saves_later_and_moved_outputs(testbed, tmp_p
         "empty": b"",
         "interim": b"interim",
     }
-    testbed.run_function("west", check_directory, "old", {"old/moved": "moved"})
+    testbed.run_function("west", check_directory, "old", {"old/moved": "moved", "old/replaced": "second version"})
     assert "on no block server" in run_costage(testbed, "cat", "/outputs/demo/lost/result").stderr
     run_costage(testbed, "rm", "/outputs/demo/lost/result", check=True)
     wait_for_state(testbed, lambda state: not state.recoveries)

@@ -2,9 +2,7 @@
 
 import asyncio
 import contextlib
-import os
 import posixpath
-import stat
 import tempfile
 from pathlib import Path
 
@@ -13,7 +11,7 @@ import click
 from costage.cli._output import format_count
 from costage.cli.admin._options import open_admin_session
 from costage.client.session import Session
-from costage.client.write.output import upload_file
+from costage.client.write.upload import Uploader
 from costage.model.config import ProcessConfig, load_config
 from costage.model.errors import CostageError, PathExistsError, UnavailableError, UsageError
 from costage.model.identity import Identity
@@ -46,16 +44,16 @@ def get_recovered_path(content_id: int, manifest: UploadManifest) -> str:
 async def _save_output(salvage: Salvage, found: FoundFile, session: Session) -> str:
     assert found.manifest
     path = found.output.path if found.output else get_recovered_path(found.content_id, found.manifest)
-    with tempfile.NamedTemporaryFile(prefix="costage-") as spool:
+    uploader = Uploader(session, path, overwrite=bool(found.output), timeout=_SAVE_TIMEOUT)
+    if found.output:  # Its owner may replace, rename or remove it meanwhile.
+        uploader.expected_content_id, uploader.discards_unread_bytes = found.output.content_id, True
+    # The pieces do not show whether their save was ever committed.
+    is_complete = bool(found.output and found.output.is_complete)
+    with tempfile.TemporaryFile(prefix="costage-") as spool:
         await salvage.read_output(found, spool)
         spool.flush()
-        # The pieces do not show whether their save was ever committed.
-        if not (found.output and found.output.is_complete):
-            os.fchmod(spool.fileno(), 0o600 | stat.S_ISVTX)
         with contextlib.suppress(PathExistsError) if not found.output else contextlib.nullcontext():
-            await asyncio.to_thread(
-                upload_file, session, spool.name, path, overwrite=bool(found.output), timeout=_SAVE_TIMEOUT
-            )
+            await asyncio.to_thread(uploader.save_file, spool.fileno(), is_complete=is_complete)
     await salvage.delete_pieces(found)
     return path
 
