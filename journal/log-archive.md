@@ -47,6 +47,9 @@ A history of 160 s (`--seed 11 --admin-operations control-loss --low-thresholds`
   hung in all three runs. The refusal now lasts 10 s. An audit deletes what a later write leaves.
 - **Only outputs' deletions waited for the archive.** A cached file that was restriped just before the loss was recalled again. Restripes wait too. Evictions do not.
 - **The broker's error named the awaited servers, but `admin status` did not show it,** since it keeps only one broker's error. The cause is now in the peer status.
+- **Silent servers counted as having nothing later.** If etcd and all agents returned with old disks before the servers, the broker went on from the old state, and audits
+  deleted later outputs. An independent check found that. Without a witness, a broker now waits for one copy. Lookups do not, and answer from the old state meanwhile.
+- **A peer that lacked the archive's last delta confirmed nothing,** so a loss of etcd under load could fail all jobs and ask for a salvage. A lag of 15 s is now allowed.
 - The new timing of restripes made seed 83 of the cluster simulation hang: a buffered recall was never sent to a replica that was already filling. That bug was older.
 
 ## Limits

@@ -183,6 +183,19 @@ def test_recovery_awaits_the_servers_that_have_replaced_dead_holders(testbed):
     wait_until(lambda: all(len(list_holders(testbed, site)) == 2 for site in sites), timeout=60)
 
 
+def test_old_control_disks_wait_for_a_copy_of_the_archive(testbed):
+    config, faults = testbed.config, testbed.faults
+    processes = (*config.brokers, *config.etcd, *config.agents)
+    apply_faults(processes, faults.snapshot_disk)
+    testbed.run_function("east", write_outputs, {"rollback/later": "1"})
+    apply_faults((*processes, *config.servers), faults.kill_process)
+    apply_faults(processes, faults.roll_back_disk, faults.restart_process)
+    wait_until(lambda: "awaits the block" in run_costage(testbed, "admin", "status", user="admin").stdout, timeout=90)
+    apply_faults(config.servers, faults.restart_process)
+    testbed.wait_until_ready()
+    testbed.run_function("west", check_directory, "rollback", {"rollback/later": "1"})
+
+
 def test_change_of_names_waits_for_two_sites_and_survives_the_loss_of_either(testbed, tmp_path):
     def rename_with_retry():
         request = RenameOutput("/outputs/demo/waiting/old", "/outputs/demo/waiting/new", False)

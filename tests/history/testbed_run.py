@@ -216,6 +216,7 @@ class TestbedRun:
             finally:
                 self.undo_fault(outage)
             self._retry_admin("restore", "--force", self._directory / final_faults.BACKUP_NAME)
+            self._discard_interrupted_uploads()
             wait_until(lambda: final_faults.has_search_ended(self._run_admin), RECOVERY_TIMEOUT)
         self._start_client(site, "audit_archive")
         self._run_clients([site], "audit_files")

@@ -58,15 +58,16 @@ class Election:
         """A broker that cannot store or index segments serves none, so that any healthy standby challenges it."""
         return 0 if self._follower.segments.is_failing else self.count_reachable_agents()
 
-    async def find_latest_positions(self) -> tuple[ProcessConfig | None, Position]:
-        """Return the peer with the latest position, if that is later than this broker's, and the archive's position."""
+    async def find_latest_positions(self) -> tuple[ProcessConfig | None, Position, bool]:
+        """Return the latest peer if it is ahead of this broker, the archive's position, and whether any is a witness."""
         # The quorum may have formed, with a reverted member, since the latest polls of `monitor_peer`.
         statuses = await collect_latest_statuses(self._config, self._broker, self._follower.peers)
         latest_peer, latest_position = None, self._follower.logged.position
         for peer, status in (self._peer_statuses | statuses).items():
             if status and latest_position.precedes(status.position):
                 latest_peer, latest_position = peer, status.position
-        return latest_peer, find_latest(status.archived_position for status in statuses.values())
+        has_witness = self._follower.is_witness or any(status.is_witness for status in statuses.values())
+        return latest_peer, find_latest(status.archived_position for status in statuses.values()), has_witness
 
     def record_epoch(self, epoch: int) -> None:
         self._highest_epoch = max(self._highest_epoch, epoch)

@@ -36,6 +36,8 @@ class PeerStatus(msgspec.Struct, frozen=True):
     """The latest in the log archive at the peer's site, if the request asks for it."""
     recovery_obstacle: str = ""
     """Why this broker, which has won the election, cannot recover the control state yet."""
+    is_witness: bool = False
+    """See `StateFollower.is_witness`."""
 
 
 class GetPeerStatus(Request[PeerStatus], frozen=True):

@@ -97,6 +97,8 @@ class StateFollower:
         """Whether the state may lack deltas that this process had before its start."""
         self.had_old_disk = True
         """Whether the data directory may have been older, at the start, than the previous process left it."""
+        self.is_witness = False
+        """Whether this process would notice a rollback of etcd: it has a confirmed disk, or has followed a leader."""
         self.recovery_obstacle = ""
         self.saved_segment_id = ""
         """That of the site's latest `StaleCatalog` record that a restart would load."""
@@ -121,7 +123,7 @@ class StateFollower:
             self.logged = await self._disk.load() if self._disk else LoggedState()
             if self._disk and self.logged.position.sequence and not self._disk.may_be_old(self.logged.position):
                 self._confirm_state()
-            self.had_old_disk = self.may_be_old
+            self.had_old_disk, self.is_witness = self.may_be_old, not self.may_be_old
             await self._load_initial_state()
             # With the default threshold, a burst of new records triggers full collections that each scan the state.
             gc.set_threshold(COLLECTION_THRESHOLD)
@@ -374,6 +376,7 @@ class StateFollower:
             if put.value.startswith(log.LARGE_DELTA_MARKER):
                 raise LogGapError(f"the watch does not cover the parts of {put.key.decode()}")
             self._apply_entry(put.value)
+            self.is_witness = True
         elif put.key in (log.LEADER_KEY, log.HEARTBEAT_KEY):
             self.leader_seen_at = time.monotonic()
         elif put.key == log.CHECKPOINT_KEY:
@@ -390,7 +393,14 @@ class StateFollower:
         missing_count = len(self.state.segments.keys() - self.catalog.segments.keys()) if is_stale else 0
         is_following = self.is_etcd_reachable or self._follow_task.done()
         archived_position = await self._find_archived_position() if request.with_archive else Position()
-        return PeerStatus(self.logged.position, is_following, missing_count, archived_position, self.recovery_obstacle)
+        return PeerStatus(
+            self.logged.position,
+            is_following,
+            missing_count,
+            archived_position,
+            self.recovery_obstacle,
+            self.is_witness,
+        )
 
     async def _find_archived_position(self) -> Position:
         """The site's block servers may have deltas that its reverted etcd member, broker and agent have lost."""

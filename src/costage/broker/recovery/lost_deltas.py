@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
 
 from costage.broker.election import Election
 from costage.model.config import ServerConfig
@@ -20,6 +21,10 @@ from costage.store.recovery import fail_unfinished_jobs
 from costage.transfer.pool import ConnectionPool
 
 _RETRY_INTERVAL = 0.25
+_MAX_PEER_LAG = 15.0
+"""A peer that is one idle delta behind the archive still shows that this is no old copy, and that jobs are running."""
+
+_Result = TypeVar("_Result")
 
 _logger = logging.getLogger(__name__)
 
@@ -39,24 +44,33 @@ class DeltaRecovery:
 
     async def recover_deltas(self, pool: ConnectionPool, content_key: bytes) -> None:
         follower, writer = self._follower, self._writer
-        peer, archived_position = await self._election.find_latest_positions()
+        peer, archived_position, has_witness = await self._election.find_latest_positions()
         if peer:
             await follower.load_from_peer(peer)
+        # All disks of etcd and the agents may be old, as after a restore of their virtual machines.
+        if writer.head.sequence and not (has_witness or archived_position.sequence or follower.is_etcd_behind):
+            archived_position = await self._wait_for_servers(pool, content_key, ArchiveReader.find_position)
         # An empty log is no proof of a new cluster: the block servers may have outlived all control state.
         if follower.is_etcd_behind or not writer.head.sequence or writer.head.precedes(archived_position):
             await self._rewrite_from_archive(pool, content_key)
         elif not writer.can_extend_checkpoint():
             await writer.rewrite_state(StateSource.CONFIRMED)
+        follower.is_witness = True
 
     async def _rewrite_from_archive(self, pool: ConnectionPool, content_key: bytes) -> None:
-        follower, source = self._follower, StateSource.UNCONFIRMED
-        chain, has_pieces = await self._wait_for_chain(pool, content_key)
+        follower = self._follower
+        chain, has_pieces, epoch = await self._wait_for_servers(pool, content_key, self._fetch_chain)
+        if epoch > self._writer.epoch:
+            self._election.record_epoch(epoch)
+            raise NotLeaderError(f"the log archive needs an epoch of {epoch} or more, not {self._writer.epoch}")
+        source = StateSource.CONFIRMED if chain else StateSource.UNCONFIRMED
         if chain and follower.logged.position.precedes(chain.tip.position):
             _logger.info("loading the control state at delta %d from the log archive", chain.tip.position.sequence)
+            peer_time = follower.state.time
             await follower.load_image(chain.image)
-            fail_unfinished_jobs(follower.state, "an archived log")
-        elif chain:
-            source = StateSource.CONFIRMED
+            if follower.state.time > peer_time + _MAX_PEER_LAG:
+                source = StateSource.UNCONFIRMED
+                fail_unfinished_jobs(follower.state, "an archived log")
         if follower.state.sequence:
             sequences = self._writer.head.sequence, follower.state.sequence
             _logger.error("etcd ends at delta %d, but delta %d was committed: rewriting the control state", *sequences)
@@ -66,25 +80,27 @@ class DeltaRecovery:
         await self._restore_environments(chain.environments if chain else {})
         await self._writer.rewrite_state(source)
 
-    async def _wait_for_chain(self, pool: ConnectionPool, content_key: bytes) -> tuple[Chain | None, bool]:
-        """Return the latest chain, once its segments are stored here, and whether any server has a piece."""
+    async def _wait_for_servers(
+        self, pool: ConnectionPool, content_key: bytes, read: Callable[[ArchiveReader], Awaitable[_Result]]
+    ) -> _Result:
         while True:
-            reader = ArchiveReader(pool, await asyncio.to_thread(self._load_servers), content_key)
             try:
-                chain = await reader.find_chain(Fence(self._writer.epoch))
-                if chain:
-                    await self._fetch_segments(reader, chain)
+                result = await read(ArchiveReader(pool, await asyncio.to_thread(self._load_servers), content_key))
             except UnavailableError as error:
                 if self._follower.recovery_obstacle != str(error):
                     _logger.warning("%s", error)
                 self._follower.recovery_obstacle = str(error)
                 await asyncio.sleep(_RETRY_INTERVAL)
-                continue
-            self._follower.recovery_obstacle = ""
-            if (epoch := max(reader.highest_epoch, chain.tip.position.epoch + 1 if chain else 0)) > self._writer.epoch:
-                self._election.record_epoch(epoch)
-                raise NotLeaderError(f"the log archive needs an epoch of {epoch} or more, not {self._writer.epoch}")
-            return chain, reader.has_pieces
+            else:
+                self._follower.recovery_obstacle = ""
+                return result
+
+    async def _fetch_chain(self, reader: ArchiveReader) -> tuple[Chain | None, bool, int]:
+        """Return the latest chain, with its segments stored here; whether a server has a piece; and the lowest epoch."""
+        chain = await reader.find_chain(Fence(self._writer.epoch))
+        if chain:
+            await self._fetch_segments(reader, chain)
+        return chain, reader.has_pieces, max(reader.highest_epoch, chain.tip.position.epoch + 1 if chain else 0)
 
     async def _fetch_segments(self, reader: ArchiveReader, chain: Chain) -> None:
         segments = self._follower.segments

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from costage.model.errors import CostageError, UnavailableError
 from costage.model.segments import Segment
 from costage.protocol.log_archive import ArchiveListing, Fence
-from costage.protocol.store_api import Position
+from costage.protocol.store_api import Position, find_latest
 from costage.store.codec import decode_value
 from costage.store.log_archive.client import ArchiveClient
 from costage.store.log_archive.format import ArchiveCodec, Chain, get_segment_name, parse_history_id
@@ -18,9 +18,18 @@ from costage.transfer.connection import ServerEndpoint
 from costage.transfer.pool import ConnectionPool
 
 _LISTING_TIMEOUT = 10.0
+_POSITION_TIMEOUT = 2.0
 _CALL_TIMEOUT = 60.0
 
 _logger = logging.getLogger(__name__)
+
+
+def _require_servers(silent_names: list[str]) -> None:
+    if silent_names:
+        raise UnavailableError(
+            f"the recovery of the control state awaits the block servers {', '.join(silent_names)}: "
+            "start them, or remove those that are gone from the configuration file"
+        )
 
 
 class ArchiveReader:
@@ -57,6 +66,12 @@ class ArchiveReader:
         await asyncio.gather(*map(list_logs, self._servers.values()))
         return self._selector.get_site_positions()
 
+    async def find_position(self) -> Position:
+        """Return the latest position that any answering copy has. Unlike a replay, that needs only one of them."""
+        positions = await self.list_positions(_POSITION_TIMEOUT)
+        _require_servers(self._selector.list_possible_holders())
+        return find_latest(positions.values())
+
     async def find_chain(self, fence: Fence | None = None) -> Chain | None:
         """Return the latest chain with all pages of its image, or None if the archive is empty."""
         selector, chains = self._selector, {}
@@ -65,11 +80,7 @@ class ArchiveReader:
             chains[key] = chain = await self._load_chain(*key)
             selector.handle_log(*key, chain.tip if chain else None)
             chains = {key: each for key, each in chains.items() if key == selector.get_latest_log(only_read=True)}
-        if names:
-            raise UnavailableError(
-                f"the recovery of the control state awaits the block servers {', '.join(names)}: "
-                "start them, or remove those that are gone from the configuration file"
-            )
+        _require_servers(names)
         if (key := selector.get_latest_log()) is None:
             return None
         self._select_source(*key)

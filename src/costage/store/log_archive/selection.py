@@ -52,9 +52,15 @@ class ChainSelector:
             is_sufficient = len(sites - (holder_sites - silent_sites)) < min(OUTPUT_SITE_COUNT, len(sites))
         else:
             # A new cluster starts although a server or a site is not ready.
-            is_surveyed = len(sites - silent_sites) >= OUTPUT_SITE_COUNT or (len(silent_names) == 1 and self._logs)
-            is_sufficient = bool(is_surveyed) and not self.has_pieces
+            is_sufficient = not (self.list_possible_holders() or self.has_pieces)
         return [] if is_sufficient else silent_names
+
+    def list_possible_holders(self) -> list[str]:
+        """Return the silent servers, unless one server has a copy, or so many have none that there is no archive."""
+        silent_names = sorted(self._server_sites.keys() - self._logs.keys())
+        complete_sites = set(self._server_sites.values()) - {self._server_sites[name] for name in silent_names}
+        is_surveyed = len(complete_sites) >= OUTPUT_SITE_COUNT or (len(silent_names) == 1 and self._logs)
+        return [] if is_surveyed or self.list_holders() else silent_names
 
     def get_latest_log(self, *, only_read: bool = False) -> tuple[str, str] | None:
         """Return the server and the name of the longest chain of the highest epoch."""
