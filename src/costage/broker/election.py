@@ -59,7 +59,7 @@ class Election:
         return 0 if self._follower.segments.is_failing else self.count_reachable_agents()
 
     async def find_latest_positions(self) -> tuple[ProcessConfig | None, Position, bool]:
-        """Return the latest peer if it is ahead of this broker, the archive's position, and whether any is a witness."""
+        """Return the latest peer if it is ahead, the archive's position, and whether any is a witness."""
         # The quorum may have formed, with a reverted member, since the latest polls of `monitor_peer`.
         statuses = await collect_latest_statuses(self._config, self._broker, self._follower.peers)
         latest_peer, latest_position = None, self._follower.logged.position

@@ -96,7 +96,7 @@ class DeltaRecovery:
                 return result
 
     async def _fetch_chain(self, reader: ArchiveReader) -> tuple[Chain | None, bool, int]:
-        """Return the latest chain, with its segments stored here; whether a server has a piece; and the lowest epoch."""
+        """Return the latest chain, whose segments are then here; whether a server has a piece; and the lowest epoch."""
         chain = await reader.find_chain(Fence(self._writer.epoch))
         if chain:
             await self._fetch_segments(reader, chain)
