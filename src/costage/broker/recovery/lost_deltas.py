@@ -12,6 +12,7 @@ from costage.model.config import ServerConfig
 from costage.model.errors import NotLeaderError, UnavailableError
 from costage.model.records import StateSource
 from costage.protocol.log_archive import Fence
+from costage.protocol.store_api import Position
 from costage.store.follower import StateFollower
 from costage.store.log_archive.copies import list_segment_ids
 from costage.store.log_archive.format import Chain
@@ -49,7 +50,7 @@ class DeltaRecovery:
             await follower.load_from_peer(peer)
         # All disks of etcd and the agents may be old, as after a restore of their virtual machines.
         if writer.head.sequence and not (has_witness or archived_position.sequence or follower.is_etcd_behind):
-            archived_position = await self._wait_for_servers(pool, content_key, ArchiveReader.find_position)
+            archived_position = await self._wait_for_servers(pool, content_key, self._find_position)
         # An empty log is no proof of a new cluster: the block servers may have outlived all control state.
         if follower.is_etcd_behind or not writer.head.sequence or writer.head.precedes(archived_position):
             await self._rewrite_from_archive(pool, content_key)
@@ -94,6 +95,12 @@ class DeltaRecovery:
             else:
                 self._follower.recovery_obstacle = ""
                 return result
+
+    async def _find_position(self, reader: ArchiveReader) -> Position:
+        """A server that has never answered an agent is asked, but not awaited."""
+        return await reader.find_position(
+            {name for name, each in self._follower.state.servers.items() if not each.disk_id}
+        )
 
     async def _fetch_chain(self, reader: ArchiveReader) -> tuple[Chain | None, bool, int]:
         """Return the latest chain, whose segments are then here; whether a server has a piece; and the lowest epoch."""

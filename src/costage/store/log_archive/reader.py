@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from costage.model.errors import CostageError, UnavailableError
 from costage.model.segments import Segment
@@ -66,10 +66,10 @@ class ArchiveReader:
         await asyncio.gather(*map(list_logs, self._servers.values()))
         return self._selector.get_site_positions()
 
-    async def find_position(self) -> Position:
+    async def find_position(self, unused_names: Container[str]) -> Position:
         """Return the latest position that any answering copy has. Unlike a replay, that needs only one of them."""
         positions = await self.list_positions(_POSITION_TIMEOUT)
-        _require_servers(self._selector.list_possible_holders())
+        _require_servers([name for name in self._selector.list_possible_holders() if name not in unused_names])
         return find_latest(positions.values())
 
     async def find_chain(self, fence: Fence | None = None) -> Chain | None:
