@@ -1,11 +1,10 @@
 """The asyncio shell of the `ChainSelector`: finds and loads the latest state that the block servers have."""
 
 import asyncio
-import contextlib
 import logging
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 
-from costage.model.errors import CostageError, UnavailableError
+from costage.model.errors import CostageError, ProtocolError, UnavailableError
 from costage.model.segments import Segment
 from costage.protocol.log_archive import ArchiveListing, Fence
 from costage.protocol.store_api import Position, find_latest
@@ -45,6 +44,8 @@ class ArchiveReader:
         self._selector = ChainSelector({server.name: server.site for server in servers}, history_id)
         self._history_id = history_id or 0
         self._holder_names: list[str] = []
+        self._outdated_names: set[str] = set()
+        """The servers that refuse the request, as those of an earlier release do."""
         self.highest_epoch = 0
         """Of any leader that has reached one of the servers."""
 
@@ -57,8 +58,13 @@ class ArchiveReader:
 
         async def list_logs(server: ServerEndpoint) -> None:
             client = ArchiveClient(self._pool, server, fence)
-            with contextlib.suppress(CostageError, TimeoutError):
+            try:
                 listing: ArchiveListing = await asyncio.wait_for(client.list_logs(persists_fence=bool(fence)), timeout)
+            except ProtocolError:
+                self._outdated_names.add(server.name)
+            except (CostageError, TimeoutError) as error:
+                _logger.debug("cannot list the archived logs of %s: %s", server.name, error)
+            else:
                 logs = list(map(self._codec.describe_log, listing.logs))
                 self._selector.handle_listing(server.name, logs, listing.piece_count)
                 self.highest_epoch = max(self.highest_epoch, listing.epoch)
@@ -66,10 +72,10 @@ class ArchiveReader:
         await asyncio.gather(*map(list_logs, self._servers.values()))
         return self._selector.get_site_positions()
 
-    async def find_position(self, unused_names: Container[str]) -> Position:
+    async def find_position(self, unused_names: set[str]) -> Position:
         """Return the latest position that any answering copy has. Unlike a replay, that needs only one of them."""
         positions = await self.list_positions(_POSITION_TIMEOUT)
-        _require_servers([name for name in self._selector.list_possible_holders() if name not in unused_names])
+        _require_servers(sorted(set(self._selector.list_possible_holders()) - unused_names - self._outdated_names))
         return find_latest(positions.values())
 
     async def find_chain(self, fence: Fence | None = None) -> Chain | None:
