@@ -46,14 +46,15 @@ consecutive ones. Booking each link for the whole job would let a link of the we
   site's capacity hid it. With that fixed, the option changed the p95 of half a day from 7,507 to 7,924 s, and it was deleted.
 - **That cap hid two more faults.** A job that exceeds its site "fits" an idle one, so readers returned to disks that could not carry them, and a task
   job ran at full width beyond the disks. Both now compare the uncapped cost.
-- **A move also moves the running tasks.** Returning a task job to its site and narrowing it there left 47 running tasks on disks that had room for few,
-  and starved the newest job: 4 of 300 jobs were revoked. A move is now checked at the width that the job holds.
+- **A move also moves the running tasks.** Moving a task job to another copy and narrowing it there left 47 running tasks on disks that had room for few,
+  and the newest job got half of its rate. In a similar run, 4 of 300 jobs were revoked. A move is now checked at the width that the job holds.
 - Each waiting job tried each running one, 22% of the time at 600 jobs a day. A shortage that no move relieves is now remembered for the round.
 
 ## `--site any`
 
 Of 400 simulated jobs, 31 missed their rate, all of them scans of 4 GB/s of span with waits of 11 to 18%. They were sized for a site with 40 disks, and
 ran on one with 20, where the same cap let them start at once. A site whose disks the job is expected to exceed now ranks half a time limit later.
+That leaves 16 misses, 4% (with `--step-factor 2`): scans that cost more than the estimate from earlier jobs. Ranking sites at the worst case was not tried.
 
 ## The main benchmark
 
@@ -70,7 +71,19 @@ The first row looked like a loss of 5%, but the standard error of each row is 6 
 
 ## What limits the week now
 
-At 600 jobs a day on seed 101, every site's bookable disk time is taken: 88 disks read, and recalls, outputs and fills write with much of the rest. The reserve for a
+Seed 101 with `--step-factor 3`, one run each. The first and the last row are the beginnings of weeks that were stopped; the last has an earlier stage of this work.
+
+| Scheduler | Jobs a day | Days | Turnarounds over 3 h | p95 |
+| --- | --- | --- | --- | --- |
+| Before | 400 | 2 | 52 of 776 | Over 3 h |
+| Pooled | 500 | 2 | | 2.0 h |
+| Pooled | 550 | 2 | | 2.9 h |
+| Pooled | 600 | 1 | 57 of 567 | Over 3 h |
+
+Two and six jobs of the pooled runs were revoked, where 1 of 776 missed its rate before. Their causes were not traced; the overloads that were traced began with an unmeasured
+or undermeasured scan. In this simulation a worker starves within one step, and the broker needs ten to measure a job; a real worker has 10 s, and the broker needs 3.
+
+At 600 jobs a day, every site's bookable disk time is taken: 88 disks read, and recalls, outputs and fills write with much of the rest. The reserve for a
 host and the headroom take 24% of the disks. Two things would give more. A dataset that is read once is still copied to its job's site, which
 costs 3.25 times the disk time of a remote read. And eviction takes second replicas before any last one, however old, so it removes what pooling needs.
 
