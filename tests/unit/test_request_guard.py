@@ -33,6 +33,7 @@ UNGUARDED_REQUESTS = {
         "ReportReadFailure",
         "WatchReservation",
     },
+    "repeats bytes of an append-only file, which are compared with its copy": {"CopyJournals"},
     "only delays a deletion": {"RenewLeases"},
     "is verified against the disk": {"ReportCorruption"},
     "sets a rate that the next request replaces": {"AllocateSendRates"},
