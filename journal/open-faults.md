@@ -14,6 +14,7 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
+| Old control disks | etcd and every agent return with old disks while all copies of the [log archive](log-archive.md) are down. The broker waits for one, but lookups answer from the old state meanwhile. | |
 | T17-3 | An unclosed, compressed or buffered pyarrow stream is released, other than at the end of an `except` clause or at exit. [Its destructor completes the output](bug-t17-3-destructor-of-an-arrow-stream.md). | `test_unclosed_arrow_stream_is_not_saved_when_its_function_returns` |
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
