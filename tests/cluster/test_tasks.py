@@ -110,6 +110,8 @@ def test_command_runs_once_for_each_group_of_files(testbed, tmp_path):
 
 def test_tasks_continue_while_their_outputs_wait_to_be_saved(testbed, tmp_path):
     job_id = testbed.run_function("east", start_waiting_job, tmp_path)
+    # A task counts as completed before its commit is archived and answered. A later save's reply follows all six.
+    testbed.run_function("east", lambda: costage.open(f"/outputs/demo/after-{job_id}", "wb").close())
     names = [process.name for process in testbed.list_processes("blockserver", "archive")]
     for name in names:
         testbed.faults.pause_process(name)
