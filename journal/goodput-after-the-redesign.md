@@ -41,9 +41,53 @@ The last jobs are last because their files are read last. The launch of 28 s in 
 ## What stands in the way
 
 1. **The drive loses 29 to 62 s inside files.** With the release's mover it was idle for 44 to 61 s in all, its failure of 15 s included, so
-   the [mover's stages](mover-stages.md) gained nothing here and may have lost. Their longer GIL switch interval was chosen on three cores, and is the first suspect.
+   the [mover's stages](mover-stages.md) gained nothing here and may have lost. Their longer GIL switch interval was the first suspect, wrongly: on a faster machine the loss was 7 s with it and 9 s without.
+   The cause was the senders' use of the GIL, and the [send process](send-process.md) removed it.
 2. **Mounts and seeks take 99 to 129 s**, against 30 to 35 s in the bound.
 3. **Scans still miss their rate:** 14 of 78 jobs, 13 of them scans and 8 remote. The mounts' CPU time rose from about 200 s to 300 to 430 s a run.
+
+## Against the release, on unseen seeds
+
+0f0e256 and 40a4561 ran alternately, with the seeds 101, 102 and 103. The peer ran later, on another machine.
+
+| | Of the bound, % | Makespan, s | Completed | On rate | CPU-s/GB |
+| --- | --- | --- | --- | --- | --- |
+| 0f0e256 | 39.5, 30.1, 29.7 | 323, 343, 372 | 25, 18, 26 | 19, 15, 16 | 13 to 15 |
+| 40a4561 | 50.0, 35.2, 51.2 | 321, 376, 332 | 26, 26, 26 | 24, 20, 25 | 14.0, 14.4, 12.8 |
+| `xcache-stage-then-run` | 12.7, 11.1, 12.8 | 410, 506, 534 | 26, 26, 26 | 8, 9, 10 | 7.4, 6.0, 5.6 |
+
+## Later changes, on the seeds 1 to 3
+
+Each row ran on another machine. The frozen workers' CPU time shows how much the machines' speed varied.
+
+| Commit | Of the bound, % | Makespan, s | Completed | On rate | CPU-s/GB | Workers, CPU-s | Steal, CPU-s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| b9f45460: the send process | 37.1, 34.4, 33.0 | 396, 420, 357 | 26, 26, 26 | 21, 21, 17 | 17.5, 13.5, 14.2 | 301, 358, 253 | **1,649, 1,423**, 59 |
+| eca18888: also writes that yield to scans, the log archive | 30.8, 28.5, 41.8 | 427, 496, 386 | 26, 26, 26 | 19, 20, 23 | 24.4, 17.2, 15.1 | 377, 435, 291 | 40, **1,583**, 797 |
+| f5bdd25e: also pooled disks, source decoding, inline commits, contiguous runs, deliveries in the plan's order | 32.8, **6.2**, 37.4 | 373, **over 600**, 417 | 26, **13**, 26 | 19, 6, 23 | 17.9, 30.4, 19.1 | 283, unknown, 337 | 20, **1,912**, 6 |
+
+**No row shows a gain over 220be8ef, and the last may be a loss.** Only the drive's loss inside files is gone, apart from 12 to 16 s with seed 1.
+The drive then waited for cache space, or ended earlier while the jobs did not.
+
+| f5bdd25e, seed | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Makespan; limit, s | 373; 183 | timeout at 600; 184 | 417; 176 |
+| A file is read: half, 90%, last, s | 178, 281, 298 | 248, 507, 602 | 138, 230, 264 |
+| A job starts | 100, 263, 341 | 67, 365, 545 | 90, 289, 320 |
+| A job ends | 179, 348, 373 | 551, unfinished | 160, 322, 417 |
+| A save takes | 2.2, 3.0, 3.4 | 3, 44, 243 | 2.9, 8.4, 13.4 |
+| Drive: streaming; mounts and seeks | 153; 112 | 198; 204 | 152; 96 |
+| Lost inside files; no cache space; after the last read | 16; 0; 75 | 5; 171; 0 | 0; 0; 153 |
+| Slots at east: processing, waiting for data, empty, % | 38, 1, 61 | unknown | 32, 1, 68 |
+| Of a slot's seconds, waiting for staging at east and west | 109, 40 | 250, 87 | 64, 118 |
+| GB written; on links | 145; 168 | 199; 199 | 156; 215 |
+
+What stands in the way now:
+
+1. **Staging, not tape, keeps slots empty.** 58 to 61 GB are written two and a half times, and the last job ends 75 to 153 s after the last read.
+2. **The run depends on the machine's speed.** Its CPU peak is 68 to 89% of 32 cores, where the peer's is 19 to 47%. Seed 2's collapse has no known cause:
+   it coincides with the highest steal, but runs with 1,423 and 1,583 s of steal completed before the last row's changes.
+3. **Remote mounted scans fill their link.** In each of the three runs of seed 3, job 19 waits 37 to 39% on a full link.
 
 ## Two ways in which the benchmark flattered
 
