@@ -65,7 +65,7 @@ them. Of the 28 s beyond the limit, 13 s are the order of the tasks: with no ove
   finished task also woke all of the job's watchers. Both costs grow with the square of a job's width. Now only a change that concerns readers does
   either. Saves from 130 to 145 s went from 3.9 to 5.3 s to 0.1 s. The inline commits came in the same run, so the two gains are not separated. But at
   higher task rates the first run's saves took 0.3 s, and the second run's first wave still takes 2.5 s.
-- **The slowest 1% between tasks is the machines.** Of the 118 gaps above 0.3 s, 106 were on two hosts that had lost 57 and 39% of their time.
+- **The slowest 1% between tasks is the machines.** Of the 120 gaps above 0.3 s, 106 were on two hosts that had lost 57 and 39% of their time.
 - **The wrong guess was the broker's accept rate.** No listen queue overflowed, because agents keep one channel to it. Every RPC server now has the agent's 64
   listening descriptors all the same, since that only needed a default.
 - **`control.scale --fraction 0.02` hung because of its own seed state.** Three servers a site give 2+1 stripes, while it sized the disks for 8+2.
@@ -74,7 +74,74 @@ them. Of the 28 s beyond the limit, 13 s are the order of the tasks: with no ove
 ### The next limits, in order
 
 1. **One agent's loop, at about 110 tasks a second with a 100 kB output each.** In the first wave, saves queue for up to 3 s (3.9 s in `wide-jobs`).
-   The profile is flat: a quarter is encoding and sending pieces, and a third is below Python. Workers do not wait for it until four saves are pending.
+   The profile is flat: about a quarter is encoding and sending pieces, and over a third is below Python. Workers do not wait for it until four saves are pending.
 2. **The order of tasks, 13 s.** Longest first would take 124 to 127 s. It is not done, because path order is also the order on tape.
 3. **The launch, 9 to 13 s.** A pilot and its mount take about 1 s of CPU time to start, and these hosts have eight workers a core. At the agent,
    TLS handshakes are then a fifth of the loop, and first requests wait up to 1.2 s.
+
+## The main benchmark
+
+`separate-machines` with seed 733 at f5bdd25e, on 71 hosts with 288 cores, with all faults. **It reached 5.7% of its bound, against a target of 45%, and six
+jobs had not ended at the timeout of 1,400 s.** No job failed, was refused or ended as revoked, and no worker read a wrong byte. The timeout was
+lowered from the default to save machine time. The link was congested from 296 to 446 s, 16 s later than the workload says. A wrapper timed each request.
+
+0f0e256 reached 10.2% in 991 s with seed 721, and lost 10 of its 20 jobs. **The two do not compare**, and no run says whether this commit is slower:
+here one dataset of 114 GB serves seven jobs, and east holds 125 GB after parity, outputs included.
+
+| | Result |
+| --- | --- |
+| Makespan | Over 1,400 s |
+| Least | 517 s of tape; 717 s for a system that stages a job before it starts, from the packing of east's slots |
+| Jobs | 14 completed, 3 on rate; 179 of 3,128 MB/s |
+| Tape | 438 GB read for 341 GB of distinct files, in 27 mounts of 8 cartridges |
+
+| Phase, s | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Recall: a file is read, from the start (167) | 400 | 1,292 | never |
+| Fill: a job without tasks is staged, from the start (10) | 754 | 1,180 | never |
+| Launch: a worker starts, from its job's launch (305) | 1.4 | 2.4 | 1,150, in a second attempt |
+| Read: a worker or task ends, from the start (722) | 399 | 1,210 | never |
+| Save: a completed job ends, from its last read (14) | 2.4 | 7.1 | 13.4 |
+| A job ends, from the start (20) | 1,060 | never | never |
+
+| Request, ms | First of a worker | Sequential API | Sequential mount | Scan API | Scan mount | Status |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median | 103 | 0.1 | 0.2 | 100 | 3.7 | 46 |
+| Slowest 1% | 1,228 | 1.0 | 2.5 | 640 | 380 | 198 |
+
+| The whole run | Busy or waiting |
+| --- | --- |
+| The mean drive | 547 s streaming, **499 s waiting for cache space, 218 s without an order**, 98 s of mounts and seeks, 22 s failed, 20 s lost inside files (119 s at 0f0e256) |
+| Disks | East 25% busy at 162 MB/s, west 24%, archive 13%. They wrote 997 GB. |
+| Movers | 197 MB/s each on average, and at most 726; 33% busy, of which 15 points were stolen |
+| Slots | East 24% processing, 1% waiting for data, 75% empty. West 14% processing. |
+| CPUs, with stolen time | Servers 23 to 26%, compute 13 to 22%; the broker 0.19 cores |
+| Jobs, by `reason_code` | `tape` 7,000 s, `cache` 4,000 s, `staging` 3,900 s, `slots` 1,000 s; running without a reason 677 s |
+
+**The machines mostly waited, and the last jobs were last for lack of cache space at east.** From 750 s on, east mostly held one or two datasets,
+pinned for jobs that ran one after another, while the drives stood still for minutes at a time and jobs with tasks waited with their remaining files on tape.
+
+| Jobs | Result | Cause |
+| --- | --- | --- |
+| 3 | Never started | It was staged at 227 s. At 241 s it was queued again, because "it pins 108 GB at east, where an output has waited for 9 s". It then waited for slots, and lost its files. It was admitted again at the end. |
+| 16 | Unfinished | Five of its 36 shares starved at 257 and 304 s. With 31 done, it needed as much cache as job 3 with none done: all 114 GB. It ran again at 1,396 s. |
+| 5 | Never started | `tape` for 893 s, `cache` for 472 s |
+| 12, 14, 17 | Unfinished | Jobs with tasks, waiting for `cache` for 332 to 429 s each, and otherwise for tape |
+| 0, 10, 15; 1, 6, 18 | Waited 11 to 26% | All six completed scans, API and mount. 19 to 53% of each one's workers or tasks were above 5%, and four had a starved one. The notices name slow block servers. During the worst task the site's disks peaked at 54 to 80%, beside a slow disk. |
+| 2, 11, 13; 9, 19 | Waited 5 to 11% | Sequential. One to six workers or tasks of each were above 5%, and the worst waited 2 to 4 s. Job 2 read over the congested link. |
+
+The median worker waited 0.2% (sequential API), 1.9% (sequential mount), 3.1% (scan mount) and 4.4% (scan API). Single server and compute hosts lost up to 78%
+of their time for 5 s, so the machines may explain the few late sequential workers, but hardly half of a scan's tasks. This run does not separate that from the faults.
+
+### The next limits, in order
+
+1. **Cache space is held for jobs that cannot run.** From 420 to 590 s at most 5 GB was pinned at east, while 108 to 115 GB was "kept for queued
+   jobs or not recallable". Jobs 3 and 16 lacked 2 to 16 GB, and job 1's last task waited for 3.75 GB with 2.6 GB pinned. One drive read nothing from its failure at 231 s until
+   595 s, although it worked again from 276 s, and over ten jobs waited for tape. Then the dataset was evicted after all.
+2. **A further attempt of a job without tasks books its whole dataset**, and not the files of its unfinished shares. A few starved workers so cost 1,000 s.
+3. **Queueing a staged job again for a waiting output** lost job 3 its turn, for 9 s of one save.
+4. **Jobs with tasks stop beside evictable files.** At 800 s four of them waited for `cache` with "0 B free", while the metrics showed 36 GB evictable.
+   The cause is not traced.
+5. **No scan is on rate**, and five of the eight completed sequential jobs miss it through a few of their 24 to 57 workers. So a perfect schedule alone would not reach the target.
+
+The first four are decisions of the scheduler, as read from the jobs' statuses and the metrics. Reproduce them with this seed in `benchmarks.simulation` before the next run on separate machines.
