@@ -75,7 +75,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [page-cache-fills](page-cache-fills.md) | How the mount fills the page cache |
 | [open-faults](open-faults.md) | Open faults, their tests, and missed speed targets |
 | [parity-or-copies](parity-or-copies.md) | Parity or copies, and the block size |
-| [plan-distribution](plan-distribution.md) | Delivering files in the order of the plan |
+| [plan-distribution](plan-distribution.md) | Deliveries in the order of the plan, and why they were removed |
 | [plan-order](plan-order.md) | Starting jobs in the order of the read plan |
 | [planning-slices](planning-slices.md) | Planning in short slices |
 | [prefetching](prefetching.md) | Random and sparse readers beside a straggler |

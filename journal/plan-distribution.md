@@ -21,15 +21,20 @@ unchanged makespan; local reads without any timeout had cost 15 s. In a first ba
 and the others took 25 s longer than before. The table has the batch after that fix, with the mean of three runs for seed 6; its `one-machine` rows precede the fix.
 Seeds 9 to 16 then took 919 to 1,905 s, with a mean of 1,293 s. None of these 18 runs lost a job.
 
-## What was kept
+## Why it was removed
 
-- Each site keeps the files that the plan uses there next, within 85% of its cache, and evicts any other copy for them.
-- A job without tasks ranks at the time at which it could start, and first once it is admitted. A task job ranks at the end of its first task.
+Commit 3103606b has the design. Each site kept the files that the plan uses there next, within 85% of its cache, and evicted any other copy for them.
+A job without tasks ranked at the time at which it could start, and first once it was admitted.
+
+Three real runs with it gave 33, 6 and 37% of the bound. One wrote 156 GB where the same seed had written 133 to 135. Another, on a host with steal and
+with half of a site's servers unreachable, wrote 199 GB in 29 mounts and did not finish. A real full-size run also stalled on cache space.
+Other changes landed with it, so none of this is traced to it. But it showed no gain and can add copies, so it is gone. These rules stay:
+
 - A task of a known scan waits for local space while other jobs run. Before, any job's old claim at the site sent it over a link.
 - A stalled fill sends a possible scan over a link after half of its time limit, not after 3 s.
 - A dataset that exceeds some server of its site does not wait for local space. Datasets of 9 GB waited 30 to 40 s for a cache that holds 8.5 GB.
 
-The last four were measured only together, except that the rule for tasks changed the makespan by +3 ± 6 s.
+They were measured together with the deliveries. There the rule for tasks changed the makespan by +3 ± 6 s.
 
 ## Each factor by itself
 
@@ -71,7 +76,8 @@ Each more cautious model added mounts and seeks, and lost more than it saved. Tw
 
 - A job that was revoked before its start ended. It now queues again. A running job that is revoked for `link` or `unresponsive` still follows
   `--on-revoke`, because `costage run` has already printed its output.
-- An admitted job started while an output waited for its space, and was revoked 8 s later. It now returns to the queue before it starts.
+- Open: an admitted job started while an output waited for its space, and was revoked 8 s later. Returning such a job to the queue after a tenth of
+  `server_lost_timeout` fixed that case. It was removed with the deliveries: real saves can be that slow, and each return unpins files and uses an attempt.
 - Evictions to a spool filled it with 11.7 of 12 GB that had no destination. Its drive stopped, admitted jobs waited for that drive, and
   the eviction that would free the spool waited for those jobs. It now waits only for running workers, and kept files leave room for one read.
 

@@ -207,27 +207,6 @@ def test_jobs_keep_their_order_while_space_is_ample(create_model):
     assert views == sorted(views, key=lambda view: view.started_at)
 
 
-def test_next_job_gets_a_part_of_its_files_while_another_pins_the_rest_of_the_cache(create_model):
-    model = create_model({"a": 45, "b": 45, "cold": 30}, tape=Tape(drives=1, rate=200e6))
-    model.run_job("/data/b", kind=JobKind.STAGE, site="west")
-    first_id = model.wait_for_state(model.submit("/data/a", worker_count=20, runtime=15), "running").id
-    job_id = model.submit("/data/b", worker_count=20, read_fraction=0.2, time_limit=60, user="second")
-    model.submit("/data/cold", worker_count=20, user="third")
-    model.advance(12)
-    assert (model.get_job(first_id).state, model.get_job(job_id).state) == ("running", "queued")
-    assert any(model.state.files.get_replica(file_id, "east") for file_id in model.state.jobs[job_id].file_ids)
-    model.wait_for_state(job_id, "completed")
-
-
-def test_job_that_has_not_started_yields_its_space_to_a_waiting_output_and_runs_later(create_model):
-    model = create_model({"a": 72, "small": 1}, sites=TWO_CACHE_SITES, tape=Tape(drives=1, rate=200e6))
-    writer_id = model.wait_for_state(model.submit("/data/small", site="west", runtime=100), "running").id
-    job_id, saved_times = model.wait_for_state(model.submit("/data/a", runtime=200), "admitted").id, []
-    model.outputs.save_output(model.state.job_plans[writer_id], 5 * 10**8, lambda: saved_times.append(model.now))
-    model.advance_until(lambda: saved_times, timeout=model.config.server_lost_timeout)
-    model.wait_for_state(job_id, "completed")
-
-
 def test_full_sites_exchange_the_datasets_of_their_waiting_jobs(create_model):
     sites = (*ONE_CACHE_SITES, Site("west", 20, ONE_CACHE_SITES[1].servers))
     model = create_model({"a": 65, "b": 65}, sites=sites)

@@ -43,14 +43,9 @@ def test_search_joins_the_mounts_of_a_cartridge():
 
 def test_plan_passes_over_neither_a_priority_nor_for_long_over_the_first_job():
     statuses = {job_id: SimpleNamespace(priority=0) for job_id in (1, 2, 3)}
-    state = SimpleNamespace(
-        jobs=dict.fromkeys(statuses, SimpleNamespace(site="east")), job_statuses=statuses, job_plans={}
-    )
+    state = SimpleNamespace(jobs=dict.fromkeys(statuses, SimpleNamespace(site="east")), job_statuses=statuses)
     planner, model = ReadPlanner(SimpleNamespace(state=state), max_delay=100), build_whole_jobs([1, 0, 0])
-    groups = [
-        SimpleNamespace(model=group, file_ids=np.array([index]), sizes=np.array([8]))
-        for index, group in enumerate(model.groups)
-    ]
+    groups = [SimpleNamespace(model=group, file_ids=np.array([index])) for index, group in enumerate(model.groups)]
     planner.set_model(model, groups, [1, 2, 3])
     assert planner.order_queue(0, [1, 2, 3]) == planner.order_queue(100, [1, 2, 3]) == [2, 3, 1]
     assert planner.order_queue(101, [1, 2, 3]) == [1, 2, 3]

@@ -7,7 +7,6 @@ from collections import defaultdict
 import numpy as np
 
 from costage.broker.admission.deadlocks import DeadlockCheck
-from costage.broker.admission.distribution import Distributor
 from costage.broker.admission.read_model import FileGroup, PrefetchRequest, build_jobs, group_files
 from costage.broker.admission.read_planner import ReadPlanner
 from costage.broker.admission.space import USABLE_FRACTION, SpacePlanner
@@ -26,6 +25,8 @@ _MAX_JOB_COUNT = 96
 _MAX_FILE_COUNT = 40_000
 _BUFFER_TIME = 30.0
 """A spool holds this much of its drive's streaming before it has cache space."""
+_DELIVERY_LEAD_TIME = 20.0
+"""A buffered file gets its space this long before its planned use."""
 _MAX_WAIT_FACTOR = 3
 """The plan may pass over the first job for this many of the times that a cartridge may wait."""
 _MODEL_INTERVAL = 2.0
@@ -36,7 +37,13 @@ _DELIVERY_FRACTION = 0.65
 """The part of a link's rate that deliveries get, after parity and the other traffic."""
 
 
+def _sum_sizes(groups: list[FileGroup]) -> int:
+    return sum(int(group.request.job_input.sizes[group.indexes].sum()) for group in groups)
+
+
 class TapePrefetcher:
+    """Its replicas are not pinned, but eviction spares the files of queued jobs."""
+
     def __init__(
         self,
         context: BrokerContext,
@@ -54,7 +61,6 @@ class TapePrefetcher:
         """By job id, in queue order, those of its cold files."""
         self._next_feed_time = self._next_model_time = 0.0
         self.planner = ReadPlanner(context, _MAX_WAIT_FACTOR * tape.max_wait_time)
-        self._distributor = Distributor(context, index, space, self.planner)
         self.cold_size = 0
         """That of the first jobs. A file counts once for each job."""
         self.has_requests = False
@@ -181,9 +187,8 @@ class TapePrefetcher:
         for mover in self._tape.get_drives(now):
             if (size := _LEAD_TIME * self._context.config.tape.drive_rate - self._sum_ordered_size(mover)) > 0:
                 self._feed_drive(now, mover, math.inf if self._tape.queue_depth else size)
-        self._distributor.deliver_due_files(now)
         for each in self._context.config.movers if self.stager.buffered_ids else ():
-            self._free_buffer(now, each.name, [])
+            self._deliver_files(now, each.name, [])
         if self.is_short_of_space and not (self._space.is_active or self.stager.count_pending_replicas()):
             self._unserved_id = self._unserved_id or self._first_job[0]
 
@@ -254,7 +259,7 @@ class TapePrefetcher:
                 size, head = size - mount[group_index].request.job_input.sizes.item(file_index), position
                 indexes[group_index].append(file_index)
         chunk = [mount[key]._replace(indexes=np.array(members)) for key, members in indexes.items()]
-        excess_size = self._free_buffer(now, mover, chunk)
+        excess_size = self._deliver_files(now, mover, chunk)
         has_requested = False
         for group in chunk:
             job_input, is_cold = group.request.job_input, index.find_cold_files(group.file_ids)
@@ -270,9 +275,40 @@ class TapePrefetcher:
             self._first_job = self._first_job[0], now
         return has_requested
 
-    def _free_buffer(self, now: float, mover: str, chunk: list[FileGroup]) -> float:
-        """Give cache space to the files that the mover's buffer cannot hold with `chunk`; return its excess then."""
-        sizes = self._get_buffered_sizes(mover)
-        for group in chunk:
-            sizes |= group.request.job_input.get_sizes_by_id(group.indexes)
-        return self._distributor.place_files(now, list(sizes), sum(sizes.values()) - self._get_buffer_capacity())
+    def _deliver_files(self, now: float, mover: str, chunk: list[FileGroup]) -> float:
+        """Give space to the files of the buffer and of `chunk` that are used first; return the buffer's excess then."""
+        assert self.planner.search
+        sizes, groups = self._get_buffered_sizes(mover), chunk.copy()
+        excess_size = sum(sizes.values()) + _sum_sizes(chunk) - self._get_buffer_capacity()
+        for group in self.planner.groups if sizes else ():
+            if any(is_buffered := [file_id in sizes for file_id in group.file_ids.tolist()]):
+                groups.append(group._replace(indexes=group.indexes[is_buffered]))
+        use_times, use_sites, all_sites = {}, {}, list(self._index.site_bits)
+        for group, (time, site_index) in zip(
+            self.planner.groups, self.planner.search.best_schedule.deliveries, strict=True
+        ):
+            use_times[id(group.model)] = time
+            use_sites[id(group.model)] = all_sites[site_index] if time < math.inf else group.request.site
+        full_sites, allowances = set[str](), [each for each in self._space.allowances if not each.includes_spooled]
+        groups.sort(key=lambda group: use_times[id(group.model)])
+        for is_local in (True, False):
+            for group in groups:
+                if excess_size <= 0 and not (is_local and use_times[id(group.model)] < _DELIVERY_LEAD_TIME):
+                    break
+                sites = [site for site in self._index.site_bits if (site == use_sites[id(group.model)]) == is_local]
+                for site in sites:
+                    file_ids = group.file_ids
+                    filling = self._index.get_filling(file_ids) * self._index.is_recalling[file_ids]
+                    indexes = group.indexes[filling | self._index.pending[file_ids] == 0]
+                    if len(indexes) and site not in full_sites and self._is_near(group.request, site):
+                        size = self._space.request_files(now, group.request.job_input, indexes, site, allowances)
+                        excess_size -= size
+                        if size < group.request.job_input.sizes[indexes].sum():
+                            full_sites.add(site)
+        return excess_size
+
+    def _is_near(self, request: PrefetchRequest, site: str) -> bool:
+        """Return whether the job gets files from `site` at least half as fast as directly from a mover."""
+        config, job = self._context.config, request.job_input.job
+        link, tape_link = (config.get_link(source, request.site) for source in (site, config.movers[0].site))
+        return not link or 2 * link.rate >= min(tape_link.rate if tape_link else math.inf, job.worker_count * job.rate)

@@ -11,7 +11,6 @@ from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.storage.space import Integers
 from costage.broker.tape.read_plan import ModelGroup, ModelJob
-from costage.model.jobs import Job
 from costage.model.tasks import count_tasks
 
 _MAX_GROUP_FRACTION = 0.16
@@ -45,29 +44,6 @@ class FileGroup(NamedTuple):
     @property
     def file_ids(self) -> Integers:
         return self.request.job_input.file_ids[self.indexes]
-
-    @property
-    def sizes(self) -> Integers:
-        return self.request.job_input.sizes[self.indexes]
-
-    @property
-    def job(self) -> Job:
-        return self.request.job_input.job
-
-
-class FileColumns(NamedTuple):
-    """One row for each file of a model."""
-
-    file_ids: Integers
-    sizes: Integers
-    group_indexes: Integers
-
-
-def build_file_columns(groups: Sequence[FileGroup]) -> FileColumns:
-    parts = [
-        np.stack([group.file_ids, group.sizes, np.full_like(group.sizes, index)]) for index, group in enumerate(groups)
-    ]
-    return FileColumns(*np.hstack([np.zeros((3, 0), np.int64), *parts]))
 
 
 def _select_files(index: ReplicaColumns, request: PrefetchRequest, capacity: float) -> Integers:

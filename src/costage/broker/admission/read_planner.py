@@ -5,7 +5,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
-from costage.broker.admission.read_model import FileGroup, build_file_columns
+from costage.broker.admission.read_model import FileGroup
 from costage.broker.context import BrokerContext
 from costage.broker.tape.read_plan import ReadModel, ReadPlanSearch
 
@@ -36,7 +36,6 @@ class ReadPlanner:
         self._first_job_times: dict[int, float] = {}
         """Since when each has been the first of its site by priority and fair share."""
         self.groups: list[FileGroup] = []
-        self.files = build_file_columns([])
         self.search: ReadPlanSearch | None = None
         self.is_space_scarce = False
         """Whether the jobs of a site need more than its cache, so that their order decides when space is free."""
@@ -63,7 +62,6 @@ class ReadPlanner:
         has_converged = previous and previous.best_schedule.cost > (1 - _MIN_GAIN) * previous.initial_cost
         self._slice_count = _SLICE_COUNTS[not has_converged or not set(job_ids) <= set(self._job_ids)]
         self.groups, self._job_ids, self.is_space_scarce = groups, job_ids, _exceeds_site_cache(model)
-        self.files = build_file_columns(groups)
         self.search = ReadPlanSearch(model, [step for _, step in sorted(steps.items())])
 
     def run_slice(self) -> None:
@@ -91,9 +89,6 @@ class ReadPlanner:
                 first_job_times[job_id] = since = self._first_job_times.get(job_id, now)
                 if now > since + self._max_delay:
                     start_times[job_id] = -math.inf
-            # Its pins hold their space until it has run.
-            if job_id in state.job_plans and not state.jobs[job_id].spec.files_per_task:
-                start_times[job_id] = min(start_times.get(job_id, 0), -1)
             if counts[site] <= FRONT_JOB_COUNT:
                 front_ids.append(job_id)
         self._first_job_times = first_job_times

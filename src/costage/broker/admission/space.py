@@ -11,13 +11,12 @@ from costage.broker.admission.deadlocks import DeadlockCheck
 from costage.broker.cache.eviction import REDELIVERABLE, UNNEEDED, UNPINNED, Allowance, Tier
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.cache.space import CacheSpace, Contents
-from costage.broker.cache.staging import Stager, list_contents
+from costage.broker.cache.staging import Stager
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
-from costage.broker.jobs.bookings import Booking, BookingTable, Proposal
+from costage.broker.jobs.bookings import Booking, BookingTable, Proposal, SourceUse
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import WaitCause, WaitReason
 from costage.broker.storage.space import OUTPUT_RESERVE, Integers
-from costage.model.records import FileInfo
 from costage.model.striping.geometry import get_stored_size
 from costage.model.units import format_size
 
@@ -182,11 +181,6 @@ class SpacePlanner:
             (is_retained & ~self.cache.order.find_surplus_replicas(file_ids, site)).any()
         )
 
-    def _compute_promised_demand(self, site: str, output_size: int) -> Counter[str]:
-        """Return the space of pending replicas, and of the bookings' outputs with a further `output_size`."""
-        demand = self.cache.compute_output_demand(site, self._output_sizes[site] + output_size)
-        return demand + self._stager.compute_pending_demand(site)
-
     def _has_site_space(self, now: float, proposal: Proposal, allowance: Allowance, site: str) -> bool:
         job_input, job, is_new = proposal.job_input, proposal.job, self.find_new_files(proposal, site)
         is_overtaken = site in self.claims and self.claims[site].overtake_count >= MAX_OVERTAKE_COUNT
@@ -202,11 +196,11 @@ class SpacePlanner:
             return False
         if not is_new.any():
             return True
-        output_size = 0
+        output_size = self._output_sizes[site]
         if job.job_id not in self._bookings and site in self._output_sites.get(proposal.site, ()):
-            output_size = _get_output_size(proposal)
+            output_size += _get_output_size(proposal)
         demand = self.cache.compute_demand(site, Contents(job_input.content_ids[is_new], job_input.sizes[is_new]))
-        demand += self._compute_promised_demand(site, output_size)
+        demand += self.cache.compute_output_demand(site, output_size) + self._stager.compute_pending_demand(site)
         # The job needs its planned replicas, and the replicas that its fills will read.
         is_kept = (proposal.sources == self._index.site_bits[site]) | proposal.find_missing_files(self._index)
         has_victims = self.cache.has_victims(now, site, demand, allowance, job_input.file_ids[is_kept])
@@ -216,16 +210,16 @@ class SpacePlanner:
 
     def has_space(self, now: float, proposal: Proposal, allowance: Allowance) -> bool:
         """Unlike a budget, this is exact for each server."""
-        has_space = all(self._has_site_space(now, proposal, allowance, site) for site in proposal.uses)
-        return has_space and self._is_safe(now, proposal.job_input.file_ids[proposal.sources > 0], allowance)
-
-    def _is_safe(self, now: float, file_ids: Integers, allowance: Allowance) -> bool:
+        if not all(self._has_site_space(now, proposal, allowance, site) for site in proposal.uses):
+            return False
         if self._context.config.recall_window <= (
             max_deferral := max(allowance.max_queued_deferral, self.cache.order.short_deferral)
         ):
             return True
         capacity = USABLE_FRACTION * sum(map(self.get_input_capacity, self._index.site_bits))
-        return self.deadlock_check.is_safe(now + max_deferral, capacity, file_ids)
+        return self.deadlock_check.is_safe(
+            now + max_deferral, capacity, proposal.job_input.file_ids[proposal.sources > 0]
+        )
 
     def has_space_after_moves(self, now: float, proposal: Proposal) -> bool:
         """Return whether `proposal` fits once its own replicas that are at other sites than their sources are gone."""
@@ -252,31 +246,20 @@ class SpacePlanner:
             self._stager.request_replicas(now, site, filter(None, map(files.get, file_ids)), allowance)
 
     def request_files(
-        self, now: float, site: str, file_ids: Integers, allowances: Sequence[Allowance], kept_ids: Integers
+        self, now: float, job_input: JobInput, indexes: Integers, site: str, allowances: Sequence[Allowance]
     ) -> int:
-        """Request unpinned replicas of the first of `file_ids` that fit beside `kept_ids`, and return their count."""
-        if not len(file_ids) or now < self.closed_until.get(site, 0) or not self.cache.is_site_writable(now, site):
-            return 0
-        kept_ids = np.append(kept_ids, file_ids)
-        while len(file_ids):
-            demand = self._compute_request_demand(site, file_ids)
-            for allowance in allowances if self._is_safe(now, file_ids, Allowance()) else ():
-                if (victims := self.cache.select_victims(now, site, demand, allowance, kept_ids)) is not None:
-                    self._stager.evict_batch(now, site, victims)
-                    self._stager.request_replicas(now, site, self._list_files(file_ids), allowance)
-                    return len(file_ids)
-            file_ids = file_ids[: len(file_ids) // 2]
-        return 0
-
-    def _compute_request_demand(self, site: str, file_ids: Integers) -> Counter[str]:
-        """Return the disk space by server that `site` must have free in order to add replicas of `file_ids`."""
-        is_new = (self._index.get_filling(file_ids) | self._index.pending[file_ids]) & self._index.site_bits[site] == 0
-        demand = self.cache.compute_demand(site, list_contents(self._list_files(file_ids[is_new])))
-        return demand + self._compute_promised_demand(site, 0)
-
-    def _list_files(self, file_ids: Integers) -> list[FileInfo]:
-        files = self._context.namespace.get_files(file_ids.tolist())
-        return list(filter(None, map(files.get, file_ids.tolist())))
+        """Request unpinned replicas of as many of the job's files at `indexes` as fit, and return their size."""
+        size, sources = int(job_input.sizes[indexes].sum()), np.zeros(len(job_input.sizes), self._index.mask_type)
+        sources[indexes] = self._index.site_bits[site]
+        proposal = Proposal(job_input, site, sources, {site: SourceUse(size, 0)})
+        for allowance in allowances:
+            if self.estimate_budget(now, job_input, allowance, site) >= size and self.has_space(
+                now, proposal, allowance
+            ):
+                self.request_replicas(now, proposal, allowance)
+                return size
+        half = indexes[: len(indexes) // 2]
+        return self.request_files(now, job_input, half, site, allowances) if len(half) else 0
 
     def cancel_requests(self, now: float, file_ids: list[int]) -> None:
         self.active_at, self._inactive_since, self._idle_since = now, math.inf, math.inf
@@ -348,8 +331,8 @@ class SpacePlanner:
             self.cache.evict_replicas(now, site, victims[np.isin(tiers, (Tier.SURPLUS, Tier.QUEUED_SURPLUS))].tolist())
             self._stager.copy_replicas(now, site, victims[tiers == Tier.QUEUED_LAST].tolist(), UNNEEDED)
             # If the other sites are full too, each file that comes from there makes space for one that leaves.
-            file_ids = job_input.file_ids[is_new & (self._index.get_reachable(job_input.file_ids) > 0)]
-            self.request_files(now, site, file_ids, [_FREE_SPACE], file_ids)
+            if len(indexes := np.flatnonzero(is_new & (self._index.get_reachable(job_input.file_ids) > 0))):
+                self.request_files(now, job_input, indexes, site, [_FREE_SPACE])
 
     def release_claims(self, job_id: int) -> None:
         self.claims = {site: claim for site, claim in self.claims.items() if claim.job_id != job_id}

@@ -191,26 +191,19 @@ class Replanner:
         return booker.update_booking(booking, staging)
 
     def relieve_outputs(self, now: float, space: SpacePlanner, stager: Stager) -> None:
-        """A site takes no further pins while an output waits for pinned space; later their holders are revoked.
-
-        A holder that has not started only queues again, so it yields at once, before a start can make that a loss.
-        """
+        """A site takes no further pins while an output waits for pinned space; later their holders are revoked."""
         timeout = self._context.config.server_lost_timeout
         for site in self._index.site_bits:
-            for booking in space.list_output_blockers(now, site, timeout / 10):
+            if space.list_output_blockers(now, site, timeout / 10):
                 space.closed_until[site] = now + SILENCE_TIMEOUT
-                if booking.started_at is None:
-                    self._revoke_for_output(now, booking, site, timeout / 10)
             for booking in space.list_output_blockers(now, site, timeout):
                 end_time = (booking.started_at or math.inf) + self._lifecycle.runtimes.predict_runtime(booking.job)
-                if end_time >= now + timeout or not stager.may_outputs_wait(now, site, 2 * timeout):
-                    self._revoke_for_output(now, booking, site, timeout)
-
-    def _revoke_for_output(self, now: float, booking: Booking, site: str, wait_time: float) -> None:
-        size = format_size(booking.proposal.uses[site].size)
-        text = f"it pins {size} at {site}, where an output has waited for {format_duration(wait_time)}"
-        if not self._lifecycle.is_stopping(booking):
-            self._lifecycle.revoke_job(now, booking.job.job_id, Reason(CACHE_CODE, text))
+                if end_time < now + timeout and stager.may_outputs_wait(now, site, 2 * timeout):
+                    continue
+                size = format_size(booking.proposal.uses[site].size)
+                text = f"it pins {size} at {site}, where an output has waited for {format_duration(timeout)}"
+                if not self._lifecycle.is_stopping(booking):
+                    self._lifecycle.revoke_job(now, booking.job.job_id, Reason(CACHE_CODE, text))
 
     def relieve_links(self, timeline: Timeline) -> None:
         """Servers serve in admission order, so there only the last jobs starve. TCP shares a link among all."""

@@ -256,7 +256,7 @@ class Stager:
         recalls = filter(None, map(self._context.state.recalls.get, victims))
         self.buffered_ids.update(recall.file_id for recall in recalls if recall.is_spooled)
 
-    def evict_batch(self, now: float, site: str, victims: list[int]) -> None:
+    def _evict_batch(self, now: float, site: str, victims: list[int]) -> None:
         """A later tick selects the remaining victims again, so that it spares those that are protected by then."""
         if batch := victims[: self._remaining_eviction_count]:
             self._remaining_eviction_count -= len(batch)
@@ -279,7 +279,7 @@ class Stager:
                     self._remove_pending(file_id, site)
             # Each copy that this allows makes its source evictable, which may free the rest.
             victims = select_victims(self.compute_pending_demand(site), allows_shortfall=True)
-        self.evict_batch(now, site, victims or [])
+        self._evict_batch(now, site, victims or [])
 
     def get_overdue_demand(self, now: float, site: str, timeout: float) -> Counter[str]:
         """Return the space for which an output has waited for `timeout`."""
@@ -374,14 +374,14 @@ class Stager:
             if not demand:
                 self._overflows.pop((site, UNRETAINED), None)
             elif victims := select_victims(allowance) or select_victims(UNRETAINED):
-                self.evict_batch(now, site, victims)
+                self._evict_batch(now, site, victims)
             else:
                 moved_at = self._move_retained_files(now, site, select_victims(UNPINNED) or [], UNRETAINED)
                 # A drain can wait for space, but the blocks of a lost server cannot.
                 draining_names = self._context.servers.draining - self._context.servers.retired
                 is_draining = any(self._context.state.servers[name].site == site for name in draining_names)
                 if not is_draining and now - moved_at >= _SHORTAGE_LIFETIME:
-                    self.evict_batch(now, site, select_victims(UNNEEDED) or [])
+                    self._evict_batch(now, site, select_victims(UNNEEDED) or [])
             if not self._remaining_eviction_count:
                 self._next_rebuild_check_time = now
                 return

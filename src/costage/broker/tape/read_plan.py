@@ -114,11 +114,11 @@ class Schedule:
     def __init__(self, model: ReadModel, plan: Plan) -> None:
         self._model, groups = model, model.groups
         self.start_times, self.end_times = [math.inf] * len(model.jobs), [0.0] * len(model.jobs)
-        """For a task job, the end of its first task: its tasks fill the gaps between joint starts."""
+        """A task job starts with the first of its remaining tasks."""
         self._width_times = [0.0] * len(model.jobs)
         """When a task job has run its tasks so far at its full width, or another job's groups so far are read."""
-        self.use_times = [[math.inf] * len(groups) for _ in model.sites]
-        """By site and group, when a job could first start on it."""
+        self.deliveries = [(math.inf, 0)] * len(groups)
+        """By group, when and at which site it first needs cache space."""
         self._use_ends = [0.0] * len(groups)
         self._missing_counts = [len(job.group_indexes) for job in model.jobs]
         self._holder_counts = [len(group.holder_indexes) for group in groups]
@@ -206,11 +206,11 @@ class Schedule:
                 if not groups[index].site_mask >> site_index & 1:
                     sent_size += groups[index].size
             release_times[index] = math.inf
+        transfer_time = sent_size / self._model.sites[site_index].delivery_rate
         if new_size:
             space_time = cache.take_space(new_size)
             first_time, last_time = max(first_time, space_time), max(last_time, space_time)
             if sent_size:
-                transfer_time = sent_size / self._model.sites[site_index].delivery_rate
                 self._link_times[site_index] = max(self._link_times[site_index], space_time) + transfer_time
                 first_time, last_time = first_time + _LATENCY, max(last_time, self._link_times[site_index]) + _LATENCY
         if byte_time:
@@ -219,29 +219,28 @@ class Schedule:
             width_time = self._width_times[job_index] = max(self._width_times[job_index], first_time) + byte_time * size
             end = max(busy_time, width_time, last_time + runtime)
             start = max(first_time, busy_time - load * size - runtime)
-            rank_time = start + runtime
         else:
             busy_time = self._busy_times[site_index] = max(self._busy_times[site_index], last_time) + load
             end = max(busy_time, last_time + runtime)
-            start = rank_time = last_time
-        if rank_time < self.start_times[job_index]:
-            self.start_times[job_index] = rank_time
+            start = max(last_time, end - runtime)
+        if start < self.start_times[job_index]:
+            self.start_times[job_index] = start
         if end > self.end_times[job_index]:
             self.end_times[job_index] = end
-        end, use_times = end + _LATENCY, self.use_times[site_index]
+        end, delivery = end + _LATENCY, (start - transfer_time, site_index)
         for index, old_end in zip(indexes, old_ends, strict=True):
             cache.set_release(index, end if end > old_end else old_end)
             if not old_end:
                 arrivals[index] = first_time, last_time
             if end > use_ends[index]:
                 use_ends[index] = end
-            if start < use_times[index]:
-                use_times[index] = start
+            if delivery < self.deliveries[index]:
+                self.deliveries[index] = delivery
 
 
 class ReadPlanSearch:
     def __init__(self, model: ReadModel, plan: Plan) -> None:
-        self.model = model
+        self._model = model
         self.best_plan = self._plan = self._join_mounts(plan)
         self.best_schedule = Schedule(model, self._plan)
         self.initial_cost = self._cost = self.best_schedule.cost
@@ -249,14 +248,14 @@ class ReadPlanSearch:
     def try_move(self, generator: random.Random) -> None:
         """Change the plan at random, as in simulated annealing."""
         if self._plan and (plan := self._join_mounts(self._change_plan(generator))) != self._plan:
-            schedule = Schedule(self.model, plan)
+            schedule = Schedule(self._model, plan)
             if schedule.cost < self._cost * (1 - _TEMPERATURE * math.log(1 - generator.random())):
                 self._plan, self._cost = plan, schedule.cost
             if schedule.cost < self.best_schedule.cost:
                 self.best_plan, self.best_schedule = plan, schedule
 
     def _get_cartridge(self, step: list[int]) -> str:
-        return self.model.groups[step[0]].cartridge
+        return self._model.groups[step[0]].cartridge
 
     def _join_mounts(self, plan: Plan) -> Plan:
         joined: Plan = []
@@ -274,8 +273,10 @@ class ReadPlanSearch:
             moved, plan[source:end] = plan[source:end], []
             return plan[:destination] + moved + plan[destination:]
         group_index = generator.choice(plan[source])
-        group = self.model.groups[group_index]
-        job_groups = set(self.model.jobs[generator.choice(group.holder_indexes + group.task_job_indexes)].group_indexes)
+        group = self._model.groups[group_index]
+        job_groups = set(
+            self._model.jobs[generator.choice(group.holder_indexes + group.task_job_indexes)].group_indexes
+        )
         selected = generator.choice(
             ({group_index}, set(plan[source]), job_groups & set(plan[source]), job_groups, job_groups)
         )
