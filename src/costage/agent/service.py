@@ -47,8 +47,6 @@ from costage.transfer.pool import ConnectionPool
 FORWARD_TIMEOUT = 5.5
 """Covers a broker failover, and ends before the client gives up on this agent."""
 CONFIG_POLL_INTERVAL = 1.0
-ACCEPT_COUNT = 64
-"""Thousands of pilots connect at once after a launch or a restart."""
 
 _logger = logging.getLogger(__name__)
 
@@ -177,7 +175,7 @@ class AgentService:
             stack.callback(self._pool.close)
             stack.callback(self._output_pool.close)
             stack.push_async_callback(self._server.close)
-            await self._server.start(self._address, ACCEPT_COUNT)
+            await self._server.start(self._address)
             async with asyncio.TaskGroup() as tasks:
                 for component in (
                     self._jobs,

@@ -24,6 +24,7 @@ from costage.protocol.tokens import TokenVerifier, parse_bearer_header
 BODY_TIMEOUT = 60.0
 IDLE_CONNECTION_TIMEOUT = 120.0
 ACCEPT_COUNT = 64
+"""Thousands of pilots connect at once after a launch or a restart."""
 
 RequestHandler = Callable[[Identity, Any], Awaitable[Any]]
 
@@ -88,18 +89,18 @@ class RpcServer:
             shutdown_timeout=0.2,
         )
 
-    async def start(self, address: str, accept_count: int = ACCEPT_COUNT) -> int:
+    async def start(self, address: str) -> int:
         """Listen on `address`, and return the port.
 
         libuv accepts one connection for each descriptor and iteration of its loop, which is a few a second in a busy
-        process. So the socket gets `accept_count` descriptors.
+        process. So the socket gets `ACCEPT_COUNT` descriptors.
         """
         await self._runner.setup()
         assert self._runner.server
         loop = asyncio.get_running_loop()
         listen = functools.partial(loop.create_server, self._runner.server, ssl=self._context, backlog=4096)
         self._listeners.append(first := await listen(*split_address(address)))
-        for each in first.sockets * (accept_count - 1):
+        for each in first.sockets * (ACCEPT_COUNT - 1):
             self._listeners.append(await listen(sock=socket.fromfd(each.fileno(), each.family, each.type)))
         return int(first.sockets[0].getsockname()[1])
 
