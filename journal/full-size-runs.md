@@ -144,4 +144,6 @@ of their time for 5 s, so the machines may explain the few late sequential worke
    The cause is not traced.
 5. **No scan is on rate**, and five of the eight completed sequential jobs miss it through a few of their 24 to 57 workers. So a perfect schedule alone would not reach the target.
 
-The first four are decisions of the scheduler, as read from the jobs' statuses and the metrics. Reproduce them with this seed in `benchmarks.simulation` before the next run on separate machines.
+The first four are decisions of the scheduler, as read from the jobs' statuses and the metrics.
+**The simulator does not show them.** With this seed and commit it completes all 20 jobs on rate in 1,085 s (47.7% of the bound), and its drives wait 151 s for cache.
+No worker starves there, so no job needs a second attempt for that. Add starved shares and slow saves to it before the next run on separate machines.
