@@ -35,6 +35,7 @@ Other changes landed with it, so none of this is traced to it. But it showed no 
 - A dataset that exceeds some server of its site does not wait for local space. Datasets of 9 GB waited 30 to 40 s for a cache that holds 8.5 GB.
 
 They were measured together with the deliveries. There the rule for tasks changed the makespan by +3 ± 6 s.
+**Without the deliveries, seeds 1 to 16 take 349 s (-5 ± 7), with 1.6 remote scans and 149 GB on links.** So the deliveries added nothing. That version was not simulated at full size.
 
 ## Each factor by itself
 
@@ -78,6 +79,7 @@ Each more cautious model added mounts and seeks, and lost more than it saved. Tw
   `--on-revoke`, because `costage run` has already printed its output.
 - Open: an admitted job started while an output waited for its space, and was revoked 8 s later. Returning such a job to the queue after a tenth of
   `server_lost_timeout` fixed that case. It was removed with the deliveries: real saves can be that slow, and each return unpins files and uses an attempt.
+  In the real full-size run it unpinned two staged jobs of 108 GB after 9 s, and one of them never ran.
 - Evictions to a spool filled it with 11.7 of 12 GB that had no destination. Its drive stopped, admitted jobs waited for that drive, and
   the eviction that would free the spool waited for those jobs. It now waits only for running workers, and kept files leave room for one read.
 
@@ -90,5 +92,6 @@ Open: in 1 of about 60 full-size runs, a job that needs 57 of a site's 61 GB was
 - The caches hold less than their 17.6 and 11.8 GB. Uneven servers leave 16.0 and 10.3. After a disk's loss, its host's other disks take its blocks,
   which leaves 12.3 and 7.8 GB until the old files are gone, and then 14.5 and 9.5. Outputs of unfinished task jobs take up to 2 GB at each site.
   So two datasets of 8 GB rarely fit together, and the last jobs without tasks run one after another.
+- A job without tasks that runs again for a few starved shares needs its whole dataset. At full size, one waited 1,000 s for 114 GB to repeat 5 of 36 shares.
 - A job that is not yet measured is booked like its user's last one. Sequential jobs that need 2 disks waited for 11, one after another.
 - On separate machines one seed varies from 1,060 to 1,600 s. The slow runs have full caches, in which a claimant evicts a dataset whose last job has not run.
