@@ -79,6 +79,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [plan-order](plan-order.md) | Starting jobs in the order of the read plan |
 | [planning-slices](planning-slices.md) | Planning in short slices |
 | [prefetching](prefetching.md) | Random and sparse readers beside a straggler |
+| [promise-check-after-the-log-archive](promise-check-after-the-log-archive.md) | Histories, power losses and a second reading of the new save and recovery paths |
 | [promise-coverage](promise-coverage.md) | Which promises were checked, at which commit and how |
 | [read-ahead](read-ahead.md) | Read-ahead |
 | [read-deadlines](read-deadlines.md) | The deadline of a read |
