@@ -21,6 +21,7 @@ The first attempts at the third bug passed. A client that has no revision yet se
 | Seed | Commit | Options | Faults | Reads | Acknowledged writes | Jobs | Verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 4101 | 89e82f9e | `--duration 540 --admin-operations control-loss drain --low-thresholds` | 109 | 19,731 | 3,581 | 245 | **10 reports**; no wrong byte and no lost output |
+| 4102 | 65c39fcb | `--duration 420 --disks-per-host 3 --admin-operations restore drain` | 73 | 15,112 | 2,501 | 119 | **2 reports**; no wrong byte and no lost output |
 
 Seed 4101 lost all control state five times. Its reports:
 
@@ -29,6 +30,13 @@ Seed 4101 lost all control state five times. Its reports:
 | 8 reads that took about 72 s | After a loss of all control state, one etcd member was rolled back while the link between the other two was cut. No agent had a state until etcd had a quorum. The checker assumes that an agent always has one. |
 | 1 `unexpected_fault_error` | The schedule paused brokers that `control-loss` had just killed: that fault has no targets, so no conflict is detected. |
 | 1 `unexpected_write_error` | A worker saved 0.1 s after its job was cancelled, and got `AuthenticationError`. The checker accepts that only for reads. |
+
+Seed 4102:
+
+| Report | Cause |
+| --- | --- |
+| 1 `unexplained_failure` | A reservation's `release()` reached no broker through its site's agent for `server_lost_timeout`, and then failed the reservation, as it did before these changes. The checker does not expect that. |
+| 1 read that took 50 s | Its file was read from tape 0.7 s before etcd lost its quorum for 48 s. Probably the new replica was not recorded in time; that was not traced. |
 
 The checker was not loosened for any of them. It still finds the planted defect `restores`, now a replay that awaits no server (106 missing or stale outputs).
 
