@@ -85,9 +85,20 @@ The drive then waited for cache space, or ended earlier while the jobs did not.
 What stands in the way now:
 
 1. **Staging, not tape, keeps slots empty.** 58 to 61 GB are written two and a half times, and the last job ends 75 to 153 s after the last read.
-2. **The run depends on the machine's speed.** Its CPU peak is 68 to 89% of 32 cores, where the peer's is 19 to 47%. Seed 2's collapse has no known cause:
-   it coincides with the highest steal, but runs with 1,423 and 1,583 s of steal completed before the last row's changes.
+2. **The run depends on the machine's speed.** Its CPU peak is 68 to 89% of 32 cores, where the peer's is 19 to 47%. Seed 2's collapse
+   coincides with the highest steal, but runs with 1,423 and 1,583 s of steal completed before the last row's changes. The next section has the likely cause.
 3. **Remote mounted scans fill their link.** In each of the three runs of seed 3, job 19 waits 37 to 39% on a full link.
+
+## Block servers exceed their memory limit
+
+Seed 2 ran again at cecdf205, on 18 cores of a busy machine, with its logs kept. In 6 minutes the kernel killed 11 block servers, at both
+compute sites, for exceeding their hosts' memory cgroups. The benchmark's report does not show such kills. They would explain why only 9 of east's
+20 servers counted in the collapsed run, but its logs are gone. Whether earlier commits lose servers too is unknown.
+
+The default run memory assumes 90 MB for the rest of a process, which leaves a server at west 29 MB for everything transient and the page cache. Live
+servers had heaps of 50 to 110 MB, with up to 17 MB in buffers of 0.5 and 1 MiB and up to 22 MB free. The [decoder](source-decoding.md) may hold 24 MiB and a
+copy 16 MiB, and no budget covers their sum. That is the suspect, and it is **not fixed**: one budget for all of a server's buffers is the remedy to try, and
+the report should count a killed process as a violation.
 
 ## Two ways in which the benchmark flattered
 
