@@ -63,6 +63,8 @@ class Sample(msgspec.Struct, frozen=True):
     """By `HOST sent` and `HOST received`, the bytes so far."""
     disks: dict[str, DiskCounters] = {}
     """By server."""
+    exited_processes: list[str] = []
+    """The services that have ended, although no fault has killed them."""
 
 
 class RunRecord(msgspec.Struct, frozen=True):

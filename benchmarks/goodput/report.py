@@ -42,7 +42,7 @@ class Report(msgspec.Struct, frozen=True):
     first_estimate_errors: list[float]
     admitted_estimate_errors: list[float]
     violations: list[str]
-    """Wrong data, missing outputs and repeated recalls. Any of them invalidates the run."""
+    """Wrong data, missing outputs, repeated recalls and services that have exited. Any of them invalidates the run."""
     idle_fraction: float
     """The part of the makespan with drives and slots both idle."""
     usage_rows: usage.Rows
@@ -103,6 +103,8 @@ def is_on_rate(job: Job, result: JobResult) -> bool:
 
 def _list_violations(record: RunRecord, tape: TapeSummary) -> list[str]:
     violations = []
+    if names := sorted({name for sample in record.samples for name in sample.exited_processes}):
+        violations.append(f"{len(names)} services exited without a fault: {', '.join(names)}")
     for job, result in zip(record.workload.jobs, record.jobs, strict=True):
         expected_size = record.workload.get_requested_size(job)
         # A task that ran twice counts once.

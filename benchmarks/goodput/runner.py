@@ -8,6 +8,8 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from benchmarks.goodput.faults import Processes, inject_process_fault, is_active_broker, run_faults
 from benchmarks.goodput.record import JobResult, RunRecord, Sample
 from benchmarks.goodput.sampling import MachineSampler, iterate_samples
@@ -51,11 +53,13 @@ def _inject_fault(testbed: Testbed, processes: Processes, fault: Fault, undo: Ex
 
 
 def _take_sample(testbed: Testbed, sampler: MachineSampler) -> Sample:
-    link_sizes = {f"{link.source} {link.destination}": link.byte_count for link in testbed.get_status().links}
+    status = testbed.get_status()
+    link_sizes = {f"{link.source} {link.destination}": link.byte_count for link in status.links}
     interface_sizes = {}
     for host, traffic in testbed.get_host_traffic().items():
         interface_sizes |= {f"{host} sent": traffic.sent_byte_count, f"{host} received": traffic.received_byte_count}
-    return sampler.take_sample(link_sizes, interface_sizes)
+    exited_processes = [process.name for process in status.processes if process.state == "exited"]
+    return replace(sampler.take_sample(link_sizes, interface_sizes), exited_processes=exited_processes)
 
 
 def list_archive_files(workload: Workload) -> list[ArchiveFile]:

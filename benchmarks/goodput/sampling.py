@@ -94,5 +94,6 @@ def merge_samples(samples: Sequence[Sample]) -> Sample:
         time=min(sample.time for sample in samples),
         cpu_fraction=max(sample.cpu_fraction for sample in samples),
         disks={name: counters for sample in samples for name, counters in sample.disks.items()},
+        exited_processes=[name for sample in samples for name in sample.exited_processes],
         **{name: add_counters(name) for name in names},
     )

@@ -66,8 +66,12 @@ class _CostageProcesses:
         self._processes[name].send_signal(signal.SIGSTOP)
 
     def kill_process(self, name: str) -> None:
-        self._processes[name].kill()
-        self._processes[name].wait()
+        if process := self._processes.pop(name, None):
+            process.kill()
+            process.wait()
+
+    def list_exited_processes(self) -> list[str]:
+        return [name for name, process in self._processes.copy().items() if process.poll() is not None]
 
     def restart_process(self, name: str) -> None:
         arguments = ["serve", self._roles[name], "--config", self._config_path, "--name", name]
@@ -132,14 +136,15 @@ class Machine:
             open_tape(self._config).set_drive_fault(drive, "failed")
             undo.callback(open_tape(self._config).set_drive_fault, drive, "failed", False)
 
-    def _take_sample(self, sampler: MachineSampler) -> Sample:
+    def _take_sample(self, sampler: MachineSampler, processes: Processes) -> Sample:
         """The busiest interface is the one that carries the benchmark."""
         interfaces = [counters for name, counters in psutil.net_io_counters(pernic=True).items() if name != "lo"]
         sizes = {
             f"{self._host} sent": max(counters.bytes_sent for counters in interfaces),
             f"{self._host} received": max(counters.bytes_recv for counters in interfaces),
         }
-        return sampler.take_sample({}, sizes)
+        names = processes.list_exited_processes() if isinstance(processes, _CostageProcesses) else []
+        return msgspec.structs.replace(sampler.take_sample({}, sizes), exited_processes=names)
 
     def serve_run(self, system: str) -> None:
         """Return at SIGTERM."""
@@ -156,7 +161,9 @@ class Machine:
         faults = start_thread(run_faults, partial(self._inject_fault, processes), self._run, finished)
         sampler = MachineSampler({server.data_directory: server.site for server in self._servers}, self._disks)
         with (self._log_directory / SAMPLES_NAME).open("wb", buffering=0) as output:
-            for sample in iterate_samples(partial(self._take_sample, sampler), self._run.start_time, finished):
+            for sample in iterate_samples(
+                partial(self._take_sample, sampler, processes), self._run.start_time, finished
+            ):
                 output.write(msgspec.json.encode(sample) + b"\n")
         if self._movers:
             (self._log_directory / TAPE_EVENTS_NAME).write_bytes(

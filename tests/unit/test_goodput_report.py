@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from benchmarks.goodput.attribution import attribute_drive_time, attribute_slot_time
 from benchmarks.goodput.bound import compute_bound
-from benchmarks.goodput.record import JobResult, RunRecord, load_record, save_record
+from benchmarks.goodput.record import JobResult, RunRecord, Sample, load_record, save_record
 from benchmarks.goodput.report import build_report, format_report
 from benchmarks.goodput.timeline import draw_timeline
 from benchmarks.goodput.worker import JobFile, WorkerResult, run_worker
@@ -86,6 +86,11 @@ def test_tasks_are_merged_into_workers_and_a_held_slot_counts_as_waiting(record,
 
 def test_idle_time_excludes_the_time_of_drives_and_workers(record):
     assert build_report(record).idle_fraction == pytest.approx((5 + 10) / 50, abs=0.01)
+
+
+def test_report_detects_a_service_that_has_exited_and_was_restarted(record):
+    samples = [Sample(100 + index, {}, {}, exited_processes=names) for index, names in enumerate([[], ["east-1"], []])]
+    assert build_report(replace(record, samples=samples)).violations == ["1 services exited without a fault: east-1"]
 
 
 def test_report_detects_a_repeated_recall(record):

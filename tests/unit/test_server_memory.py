@@ -1,7 +1,48 @@
+import contextlib
 import gc
+import subprocess
+import sys
 import weakref
 
-from costage.blockserver.disk.memory import HeapTrimmer
+import pytest
+
+from costage.blockserver.disk.driver import Disk
+from costage.blockserver.disk.memory import MemoryBudget
+from costage.blockserver.disk.piece import SLOT_SIZE
+from costage.blockserver.disk.store import PieceStore
+
+SLOT_COUNT = 100
+PREAMBLE = f"""
+import asyncio, pathlib, sys, threading
+import costage.blockserver.service
+from costage.blockserver.disk import driver, memory, store
+memory.use_single_heap()
+
+async def run_case():
+    disk = driver.Disk(store.PieceStore(pathlib.Path(sys.argv[1]), 10**9), {SLOT_COUNT * SLOT_SIZE})
+    driver._populate_slots(disk._slots)
+    budget = memory.MemoryBudget(disk)
+    budget.max_size = budget.measure_size() + 10**7
+"""
+THREAD_CASE = """
+    barrier = threading.Barrier(16)
+
+    def allocate_buffer():
+        barrier.wait()
+        bytearray(5 * 10**6)
+
+    await asyncio.gather(*(disk.run(allocate_buffer) for _ in range(barrier.parties)))
+    budget.enforce_limit(0)
+    assert budget.measure_size() < budget.max_size and not disk.retired_slots, len(disk.retired_slots)
+"""
+LIVE_BUFFER_CASE = f"""
+    buffers = [b"x" * (index + 2**20) for index in range(60)]
+    budget.enforce_limit(0)
+    assert budget.measure_size() < budget.max_size and 40 < disk.runs.free_count < 50, disk.runs.free_count
+    buffers.clear()
+    budget.enforce_limit(2)
+    assert budget.measure_size() < budget.max_size and disk.runs.free_count == {SLOT_COUNT}, disk.runs.free_count
+"""
 
 
 class CyclicBuffer:
@@ -9,11 +50,17 @@ class CyclicBuffer:
         self.data, self.owner = b"x" * 10**8, self
 
 
-def test_large_garbage_cycle_is_released_after_the_process_has_grown():
+async def test_large_garbage_cycle_is_released_after_the_process_has_grown(tmp_path):
     gc.collect()
-    trimmer, buffer = HeapTrimmer(), CyclicBuffer()
-    reference = weakref.ref(buffer)
-    gc.collect()  # Only a full collection examines it from now on.
-    del buffer
-    trimmer.trim_heap()
+    with contextlib.closing(Disk(PieceStore(tmp_path, 10**9), SLOT_SIZE)) as disk:
+        budget, buffer = MemoryBudget(disk), CyclicBuffer()
+        reference = weakref.ref(buffer)
+        gc.collect()  # Only a full collection examines it from now on.
+        del buffer
+        budget.enforce_limit(0)
     assert reference() is None
+
+
+@pytest.mark.parametrize("case", [THREAD_CASE, LIVE_BUFFER_CASE], ids=["freed_in_threads", "live_buffers"])
+def test_process_stays_within_its_budget_and_loses_slots_only_to_live_buffers(tmp_path, case):
+    subprocess.run([sys.executable, "-c", f"{PREAMBLE}{case}asyncio.run(run_case())", tmp_path], check=True)

@@ -102,8 +102,17 @@ def populate_page_cache(descriptor: int, offset: int, length: int) -> None:
 
 def populate_memory(buffer: memoryview) -> None:
     """Allocate the pages of a page-aligned `buffer`, without changing it or holding the GIL. It needs Linux 5.14."""
+    _advise_memory(buffer, _MADV_POPULATE_WRITE)
+
+
+def release_memory(buffer: memoryview) -> None:
+    """Free the pages of a page-aligned `buffer` in a private mapping. It then reads as zeros."""
+    _advise_memory(buffer, mmap.MADV_DONTNEED)
+
+
+def _advise_memory(buffer: memoryview, advice: int) -> None:
     address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
-    call_libc("madvise", address, ctypes.c_size_t(len(buffer)), _MADV_POPULATE_WRITE)
+    call_libc("madvise", address, ctypes.c_size_t(len(buffer)), advice)
 
 
 class PageCacheProbe:

@@ -1,4 +1,4 @@
-"""The memory that a block server may use for loaded runs, and the release of what its copies leave behind."""
+"""The memory that a block server may use, and its division between loaded runs and the heap."""
 
 import contextlib
 import gc
@@ -8,7 +8,7 @@ import weakref
 from collections.abc import Iterator
 from pathlib import Path
 
-from costage.blockserver.disk.driver import MAX_RUN_MEMORY
+from costage.blockserver.disk.driver import MAX_RUN_MEMORY, Disk
 from costage.blockserver.disk.meter import RUN_BLOCK_COUNT
 from costage.blockserver.disk.piece import SLOT_SIZE
 from costage.model.linux import call_libc
@@ -19,27 +19,51 @@ _LIMIT_FILES = {"": ("memory.max", "memory.high"), "memory": ("memory.limit_in_b
 _MEMORY_FRACTION = 0.7
 """The rest remains for the process itself, and for dirty and cached pages."""
 _BASE_SIZE = 90 * 10**6
+_HEAP_FRACTION = 0.25
+"""Of the run memory, in addition to `_BASE_SIZE`. It is over half of the rest that `_MEMORY_FRACTION` leaves."""
+_MAX_HEAP_SIZE = 200 * 10**6
+_MARGIN = 4 * SLOT_SIZE
+"""The heap may vary by this much without another collection."""
 _MAX_GROWTH = 2 * RUN_BLOCK_COUNT * SLOT_SIZE
+_TRIM_INTERVAL = 1.0
+_M_ARENA_MAX = -8
 
 
-class HeapTrimmer:
-    """The collector counts objects, not their bytes, and malloc keeps freed blocks. Both can exceed a memory limit."""
+def use_single_heap() -> None:
+    """Call it before any thread starts. `malloc_trim` does not release the free end of a thread's own arena."""
+    with contextlib.suppress(AttributeError):  # Only glibc has it.
+        call_libc("mallopt", _M_ARENA_MAX, 1)
 
-    def __init__(self) -> None:
+
+class MemoryBudget:
+    """Bounds the whole process: what its heap holds beyond an allowance is taken from the slots of `disk`.
+
+    It measures instead of counting reservations, so it covers every buffer; see `journal/server-memory.md`.
+    """
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
         self._descriptor = os.open("/proc/self/statm", os.O_RDONLY)
         weakref.finalize(self, os.close, self._descriptor)
-        self._trimmed_size = self._measure_resident_size()
+        run_memory = disk.runs.slot_count * SLOT_SIZE
+        self.max_size = run_memory + min(_BASE_SIZE + int(_HEAP_FRACTION * run_memory), _MAX_HEAP_SIZE)
+        self._trimmed_size, self._trim_time = self.measure_size(), 0.0
 
-    def _measure_resident_size(self) -> int:
-        return int(os.pread(self._descriptor, 256, 0).split()[1]) * mmap.PAGESIZE
+    def measure_size(self) -> int:
+        """Return the resident memory that no file backs."""
+        _, resident_count, shared_count, *_ = map(int, os.pread(self._descriptor, 256, 0).split())
+        return (resident_count - shared_count) * mmap.PAGESIZE
 
-    def trim_heap(self) -> None:
-        """Release unused memory if the process has grown by `_MAX_GROWTH` since the last release."""
-        if self._measure_resident_size() > self._trimmed_size + _MAX_GROWTH:
+    def enforce_limit(self, now: float) -> None:
+        retired_count = len(self._disk.retired_slots)
+        may_restore = retired_count and now > self._trim_time + _TRIM_INTERVAL
+        if may_restore or self.measure_size() > min(self._trimmed_size + _MAX_GROWTH, self.max_size):
+            # The collector counts objects, not their bytes, and malloc keeps freed blocks.
             gc.collect()
-            with contextlib.suppress(AttributeError):  # Only glibc has it.
+            with contextlib.suppress(AttributeError):
                 call_libc("malloc_trim", 0)
-            self._trimmed_size = self._measure_resident_size()
+            self._disk.set_retired_count(retired_count + (self.measure_size() + _MARGIN - self.max_size) // SLOT_SIZE)
+            self._trimmed_size, self._trim_time = self.measure_size(), now
 
 
 def compute_default_run_memory(server_memory_size: float) -> int:
