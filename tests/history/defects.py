@@ -45,6 +45,16 @@ def isolate_site(scenario):
     return [Fault("partition", ["east"], names, other_names, offset=13, duration=10)]
 
 
+def isolate_readers(scenario):
+    """Each site in turn loses its links while its agent has a read lease."""
+    faults = []
+    for index, site in enumerate(2 * ["east", "west"]):
+        names = scenario.list_processes(site=site)
+        other_names = [name for name in scenario.processes if name not in names]
+        faults.append(Fault("partition", [site], names, other_names, offset=6 + 8 * index, duration=2))
+    return faults
+
+
 def cut_link(scenario):
     sites = ["east", "west"]
     sides = [scenario.list_processes(site=site) for site in sites]
@@ -63,6 +73,7 @@ EXPERIMENTS = {
     "site-rollback": (lambda scenario: plan_hidden_rollback(scenario, ["east", "west", "archive"], 2), "stale_output"),
     "restores": (lambda scenario: [], "missing_output"),
     "cut-links": (cut_link, "delayed_read"),
+    "read-leases": (isolate_readers, "stale_output"),
     "appends": (lambda scenario: [], "lost_append"),
     "job-results": (lambda scenario: [], "wrong_result"),
 }
@@ -71,6 +82,7 @@ DEFAULT_SETTINGS = {"seed": 1, "duration": DURATION, "interfaces": ["python"], "
 SETTINGS = {
     "abandoned-writers": {"interfaces": ["https", "python"]},
     "failed-disks": {"duration": 5, "should_audit": True, "final_fault_names": ["ENOSPC"]},
+    "read-leases": {"duration": 36, "think_time": 0.05},
     "site-rollback": {"duration": 42},
     "restores": {"duration": 12, "should_audit": True, "final_fault_names": ["restore"]},
 }

@@ -55,7 +55,7 @@ def locate_file(state, tmp_path):
     config, authority = SimpleNamespace(get_distance=lambda *sites: 0.0), load_authority(tmp_path)
     capability = authority.issue_service_capability("agent")
     authority.issue_capability = lambda claims: capability
-    service, replies = LookupService(config, follower, None, authority, MagicMock(), dict, None), []
+    service, replies = LookupService(config, follower, None, authority, MagicMock(), dict, None, MagicMock()), []
 
     def call_agent(request, timeout):
         replies.append(msgspec.msgpack.encode(asyncio.run(service.locate_files(Identity("alice"), request))))

@@ -8,7 +8,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from costage.agent.lookups import LookupService
 from costage.agent.storage.archive_gate import ArchiveGate
 from costage.broker.recovery import unknown_outputs
 from costage.model.errors import (
@@ -271,12 +270,6 @@ def test_listing_neither_repeats_nor_omits_entries_if_the_last_of_a_page_changes
     cluster.save_output("new", f"{DIRECTORY}/{new_name}")
     second = namespace.list_directory(ListDirectory(DIRECTORY, start_after=first.cursor))
     assert [entry.path for entry in first.entries + second.entries].count(f"{DIRECTORY}/a.txt") == 1
-
-
-async def test_agent_without_any_state_denies_no_output():
-    lookups = mock.Mock(_state=ClusterState(), _follower=mock.AsyncMock())
-    with pytest.raises(UnavailableError, match="no broker"):
-        await LookupService._synchronize_state(lookups, has_outputs=True)
 
 
 @pytest.mark.parametrize("site_count", [1, 2])

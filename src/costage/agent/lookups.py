@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
+import itertools
 import posixpath
 from collections.abc import Callable
 from typing import TypeVar
@@ -11,11 +13,12 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from costage.agent.leases import LeaseKeeper
+from costage.agent.read_leases import ReadLeases
 from costage.agent.reservations import Reservations
 from costage.agent.wakeups import Wakeups, compute_poll_deadline
 from costage.model.checksums import Hasher, get_algorithm
 from costage.model.config import ClusterConfig
-from costage.model.errors import UnavailableError, UsageError, VersionConflictError
+from costage.model.errors import PathExistsError, UnavailableError, UsageError, VersionConflictError
 from costage.model.identity import Identity
 from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
 from costage.model.placement import ServerIndex
@@ -35,6 +38,7 @@ from costage.protocol.capabilities import CapabilityAuthority
 from costage.protocol.rpc_async import BrokerClient
 from costage.protocol.rpc_server import current_token
 from costage.protocol.stage_api import StageFiles, StagingEstimate
+from costage.protocol.upload_api import CheckOutputName
 from costage.protocol.user_api import (
     MAX_LOCATE_PATH_COUNT,
     Entry,
@@ -51,9 +55,12 @@ from costage.protocol.user_api import (
 )
 from costage.store.follower import StateFollower
 from costage.store.job_outputs import require_unchanged_inputs
+from costage.store.output_names import check_output_name
+from costage.store.read_leases.scopes import ARCHIVE_SCOPE
 
 PEER_TIMEOUT = 1.5
 """For etcd and the broker; below the time after which a client turns to another agent."""
+_NAME_CHECK_TIMEOUT = 1.0
 
 _Result = TypeVar("_Result")
 
@@ -68,7 +75,9 @@ class LookupService:
         reservations: Reservations,
         get_observed_rates: Callable[[], dict[str, float]],
         leases: LeaseKeeper,
+        read_leases: ReadLeases,
     ) -> None:
+        self._read_leases = read_leases
         self._leases = leases
         self._config = config
         self._follower = follower
@@ -91,12 +100,8 @@ class LookupService:
         elif isinstance(old, Layout):
             self._layout_digests.pop(old.layout_id, None)
 
-    async def _synchronize_state(self, has_outputs: bool) -> None:
-        if not has_outputs:
-            return await self._follower.synchronize_archive_catalog(PEER_TIMEOUT)
-        await self._follower.synchronize(PEER_TIMEOUT)
-        if not self._state.sequence:
-            raise UnavailableError("the control state is empty: no broker has searched the block servers for outputs")
+    async def _confirm_state(self, paths: list[str]) -> None:
+        await self._read_leases.confirm_state(paths, PEER_TIMEOUT)
 
     async def _look_up(
         self, paths: list[str], read: Callable[[], _Result], is_final: Callable[[_Result], bool]
@@ -105,22 +110,34 @@ class LookupService:
         with contextlib.suppress(OSError, UnavailableError):
             if not self._follower.may_be_old and is_final(result := read()):
                 return result
-        await self._synchronize_state(any(map(is_output_path, paths)))
+        await self._confirm_state([path if is_output_path(path) else ARCHIVE_SCOPE for path in paths])
         return read()
 
     async def _add_shared_paths(self, identity: Identity, paths: list[str]) -> Identity:
         """A lookup of another user's outputs must see every acknowledged change of their sharing."""
         # A running job keeps reading its inputs during an outage.
         may_wait = identity.job_id is None or self._follower.is_etcd_reachable
-        if may_wait and any(is_output_path(path) and not identity.can_read(path) for path in paths):
-            await self._synchronize_state(True)
+        if may_wait and (
+            foreign_paths := [path for path in paths if is_output_path(path) and not identity.can_read(path)]
+        ):
+            await self._confirm_state(foreign_paths)
         return self._state.add_shared_paths(identity)
 
     async def stat_path(self, identity: Identity, request: StatPath) -> Entry:
         path = normalize_path(request.path)
+        if path in (OUTPUT_ROOT, f"{OUTPUT_ROOT}/{identity.user}") and identity.can_stat(path):
+            return Entry(path, is_directory=True)
+        async with self._read_leases.hold_answer(revealed_paths := [path]):
+            entry = await self._stat_path(identity, path, request.is_locality_only)
+            if entry.is_directory and is_output_path(path):
+                # One file proves the directory, so the saves of others need not delay the answer.
+                revealed_paths[:] = [each.path for each in itertools.islice(self._namespace.iterate_outputs(path), 1)]
+            return entry
+
+    async def _stat_path(self, identity: Identity, path: str, is_locality_only: bool) -> Entry:
         identity = await self._add_shared_paths(identity, [path])
-        if request.is_locality_only and identity.can_poll(path):
-            entry = await self.stat_path(replace(identity, is_admin=True), StatPath(path))
+        if is_locality_only and identity.can_poll(path):
+            entry = await self._stat_path(replace(identity, is_admin=True), path, False)
             return Entry(path, entry.is_directory, sites=entry.sites, is_on_tape=entry.is_on_tape)
         if identity.job_id is not None and posixpath.dirname(path) == OUTPUT_ROOT and not identity.can_stat(path):
             # Programs search their directory's ancestors for names such as `.git`, and a denial would fail the job.
@@ -138,13 +155,33 @@ class LookupService:
 
     async def list_unfinished_results(self, identity: Identity, request: ListUnfinishedResults) -> list[PartialResult]:
         path, id_pattern = posixpath.split(normalize_path(f"{request.path}/{request.id_pattern}"))
-        await self._synchronize_state(True)
-        identity = self._state.add_shared_paths(identity)
-        return self._namespace.list_unfinished_results(path, id_pattern, identity)
+        await self._confirm_state([path])
+        async with self._read_leases.hold_answer([path]):
+            return self._namespace.list_unfinished_results(path, id_pattern, self._state.add_shared_paths(identity))
+
+    async def check_output_name(self, identity: Identity, request: CheckOutputName) -> bool:
+        path = normalize_path(request.path)
+        check_name = functools.partial(
+            check_output_name, self._namespace, self._state, identity, path, request.overwrite
+        )
+        async with self._read_leases.hold_answer([path]):
+            # A refusal always needs the current state: the caller may just have removed the output.
+            is_final = False
+            with contextlib.suppress(PathExistsError, IsADirectoryError):
+                output, is_final = check_name(), request.allows_stale_success
+            if not is_final:
+                await self._read_leases.confirm_state([path], _NAME_CHECK_TIMEOUT)
+                output = check_name()
+        return bool(output and output.job_id and (output.job_id, output.attempt) == (identity.job_id, identity.attempt))
 
     async def list_directory(self, identity: Identity, request: ListDirectory) -> Listing:
         path = normalize_path(request.path)
-        await self._synchronize_state(is_output_path(path) or (path == "/" and request.is_recursive))
+        searched_path = path if is_output_path(path) or (path == "/" and request.is_recursive) else ARCHIVE_SCOPE
+        await self._confirm_state([searched_path])
+        async with self._read_leases.hold_answer([searched_path]):
+            return await self._list_directory(identity, path, request)
+
+    async def _list_directory(self, identity: Identity, path: str, request: ListDirectory) -> Listing:
         identity = self._state.add_shared_paths(identity)
         identity.require_stat(path)
         if path == f"{OUTPUT_ROOT}/{identity.user}" and not self._namespace.is_directory(path):
@@ -169,10 +206,17 @@ class LookupService:
             raise UnavailableError("the agent has lost contact with etcd, so its locations may be stale")
         if len(request.paths) > MAX_LOCATE_PATH_COUNT:
             raise UsageError(f"{len(request.paths)} paths exceed the limit of {MAX_LOCATE_PATH_COUNT} for one lookup")
+        paths = request.paths if request.leases else list(map(normalize_path, request.paths))
+        async with self._read_leases.hold_answer(() if request.leases else paths):
+            return await self._locate_files(identity, paths, request, deadline)
+
+    async def _locate_files(
+        self, identity: Identity, paths: list[str], request: LocateFiles, deadline: float
+    ) -> Locations:
         if request.leases:
-            files = await self._resolve_leases(identity, request.paths, request.leases)
+            files = await self._resolve_leases(identity, paths, request.leases)
         else:
-            files = await self._resolve_files(identity, request.paths)
+            files = await self._resolve_files(identity, paths)
         estimates = await self._stage_files(identity, files, request.site) if request.should_stage else {}
         pending_ids = [file.file_id for file in files]
         while pending_ids:
@@ -220,8 +264,7 @@ class LookupService:
             self._layout_digests[layout_id] = xxh3_64_intdigest(msgspec.msgpack.encode(self._state.layouts[layout_id]))
         return self._layout_digests[layout_id]
 
-    async def _resolve_files(self, identity: Identity, raw_paths: list[str]) -> list[FileInfo]:
-        paths = list(map(normalize_path, raw_paths))
+    async def _resolve_files(self, identity: Identity, paths: list[str]) -> list[FileInfo]:
         identity = await self._add_shared_paths(identity, paths)
         for path in paths:
             identity.require_read(path)
@@ -255,7 +298,7 @@ class LookupService:
         with contextlib.suppress(VersionConflictError):
             if not self._follower.may_be_old:
                 return list(map(resolve_lease, paths, leases))
-        await self._synchronize_state(True)
+        await self._follower.synchronize(PEER_TIMEOUT)
         return list(map(resolve_lease, paths, leases))
 
     def _is_pending(self, file_id: int) -> bool:

@@ -18,6 +18,7 @@ from costage.agent.leases import LeaseKeeper
 from costage.agent.lookups import PEER_TIMEOUT, LookupService
 from costage.agent.monitoring.routes import Monitor
 from costage.agent.monitoring.telemetry import SiteMeter
+from costage.agent.read_leases import ReadLeases
 from costage.agent.readers import ReservationReaders
 from costage.agent.reporter import Reporter
 from costage.agent.small_outputs import SmallOutputWriter
@@ -69,6 +70,7 @@ class AgentService:
             process.site, output_capability, create_client_context(security_directory), config.servers
         )
         self._broker = BrokerClient(follower.peers.client, [broker.address for broker in config.brokers])
+        self._read_leases = ReadLeases(follower, self._broker)
         self._reconciler = MultiSiteReconciler(config, process.site, state)
         self._leases = LeaseKeeper(config, follower, authority, self._pool)
         self._reconciler.defer_deletion = self._leases.defer_deletion
@@ -93,6 +95,7 @@ class AgentService:
             self._jobs.reservations,
             self._reconciler.get_observed_rates,
             self._leases,
+            self._read_leases,
         )
         uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
         self._small_outputs = SmallOutputWriter(config, follower, self._output_pool, self._get_revision)
@@ -122,7 +125,7 @@ class AgentService:
             user_api.RenewLeases: self._leases.renew_leases,
             user_api.ListLeases: self._leases.list_leases,
             user_api.ReportCorruption: self._storage.report_corruption,
-            upload_api.CheckOutputName: uploads.check_name,
+            upload_api.CheckOutputName: lookups.check_output_name,
             upload_api.CommitUpload: self._commit_upload,
             upload_api.CommitUploads: self._commit_batch,
             upload_api.FinishTask: self._commit_batch,
@@ -185,6 +188,7 @@ class AgentService:
                     self._uploads,
                     self._small_outputs,
                     self._leases,
+                    self._read_leases,
                 ):
                     tasks.create_task(component.run_forever())
                 tasks.create_task(self._watch_config())

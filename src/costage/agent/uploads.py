@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from costage.agent.storage.replica_index import get_piece_key
 from costage.model.config import ClusterConfig
-from costage.model.errors import CostageError, PathExistsError
+from costage.model.errors import CostageError
 from costage.model.identity import Identity
 from costage.model.paths import normalize_path
 from costage.model.placement import OUTPUT_SITE_COUNT, ServerIndex, derive_request_key
@@ -22,7 +22,6 @@ from costage.model.records import (
 )
 from costage.protocol.capabilities import Claims, RequestClass, load_authority, load_cluster_keys
 from costage.protocol.upload_api import (
-    CheckOutputName,
     CommitUpload,
     OpenUpload,
     ReserveUpload,
@@ -31,7 +30,6 @@ from costage.protocol.upload_api import (
     UploadTicket,
 )
 from costage.store.follower import StateFollower
-from costage.store.output_names import check_output_name
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.write.writer import cancel_tasks
@@ -60,26 +58,6 @@ class UploadIssuer:
                 if server.site in sites and server.name not in self._servers.unavailable:
                     ServerAdmin(self._pool, server).open_connection()
             await asyncio.sleep(CONNECTION_CHECK_INTERVAL)
-
-    async def check_name(self, identity: Identity, request: CheckOutputName) -> bool:
-        output = await self._find_replaced_output(identity, request)
-        return bool(output and output.job_id and (output.job_id, output.attempt) == (identity.job_id, identity.attempt))
-
-    async def _find_replaced_output(self, identity: Identity, request: CheckOutputName) -> Output | None:
-        arguments = (
-            self._follower.namespace,
-            self._follower.state,
-            identity,
-            normalize_path(request.path),
-            request.overwrite,
-        )
-        # A refusal always needs the current state: the caller may just have removed the output.
-        with contextlib.suppress(PathExistsError, IsADirectoryError):
-            output = check_output_name(*arguments)
-            if request.allows_stale_success:
-                return output
-        await self._follower.synchronize(1.0)
-        return check_output_name(*arguments)
 
     async def open_upload(
         self, identity: Identity, request: OpenUpload, forward: Callable[[ReserveUpload], Awaitable[UploadReservation]]

@@ -18,6 +18,7 @@ from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import NotLeaderError, UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.protocol.conditions import Revision
+from costage.protocol.read_lease_api import RenewReadLease
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, list_subtypes
 from costage.protocol.rpc_server import RpcServer
 from costage.protocol.store_api import CommitSegments, StageSegment
@@ -57,14 +58,19 @@ class BrokerService:
         if isinstance(request, ChangeRequest) and type(request) not in runner.core.handlers:
             assert not request.needs_receipt(), "only the core's handlers get receipts"
             runner.core.guard.tracker.check_condition(runner.get_time(), request.condition, request.list_subjects())
+        read_leases = self._term and self._term.read_leases
+        assert read_leases, "a term has its grantor before its runner"
         match request:
+            case RenewReadLease():
+                runner.require_leadership()
+                return read_leases.renew_lease(identity, request)
             case StageSegment():
                 return await stage_segment(runner, identity, request)
             case CommitSegments():
                 reply = await commit_segments(runner, identity, request)
                 write_entries([describe_request(identity, request)])
                 return reply
-        return await runner.handle_request(identity, request)
+        return await read_leases.hold_error(runner.handle_request(identity, request))
 
     def get_revision(self) -> Revision | None:
         runner = self._get_runner()

@@ -1,11 +1,13 @@
 """One term of the active broker, from its election until it resigns or is fenced."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from costage.broker.archiver import run_archiver
 from costage.broker.core import BrokerCore
@@ -14,6 +16,7 @@ from costage.broker.election import Election
 from costage.broker.environments import EnvironmentCollector
 from costage.broker.heartbeats import HeartbeatSender
 from costage.broker.indexes import StateIndexes
+from costage.broker.read_leases import ReadLeaseGrantor
 from costage.broker.recovery.log_archiver import LogArchiver
 from costage.broker.recovery.lost_deltas import DeltaRecovery
 from costage.broker.recovery.unknown_outputs import UnknownOutputSearch
@@ -22,6 +25,7 @@ from costage.model.config import ServerListLoader
 from costage.model.jobs import JobState, JobStatus
 from costage.model.state import Change
 from costage.protocol.capabilities import load_cluster_keys
+from costage.protocol.rpc_base import BrokerRequest
 from costage.store.etcd import connect_etcd
 from costage.store.follower import StateFollower
 from costage.store.log_archive.client import connect_block_servers
@@ -54,6 +58,7 @@ class Term:
         self._load_servers = ServerListLoader(config_path, config.servers).load_servers
         self._recovery = DeltaRecovery(follower, election, writer, self._load_servers)
         self.runner: CoreRunner | None = None
+        self.read_leases: ReadLeaseGrantor | None = None
         self.successor: str | None = None
 
     def _get_time(self) -> float:
@@ -69,13 +74,19 @@ class Term:
         async with self._tasks:
             background_tasks = [self._tasks.create_task(self._send_heartbeats())]
             background_tasks.append(self._tasks.create_task(self._writer.maintain_commit_lease()))
+            claimed_at = time.monotonic()
             await self._recovery.recover_deltas(self._pool, self._content_key)
+            # An etcd that had to be rewritten may also have lost the latest heartbeats.
+            heartbeat_time = (
+                claimed_at if self._writer.head.epoch == self._writer.epoch else self._follower.leader_seen_at
+            )
             self._clock_offset = max(time.time(), self._follower.state.time) - time.monotonic()
             self._log_archiver = LogArchiver(
                 self._follower, self._writer, self._pool, self._content_key, self._get_time, self._load_servers
             )
             await self._extend_recall_windows()
             await self._commit_changes([], self._get_time())
+            self.read_leases = ReadLeaseGrantor(self._follower.state, self._writer, heartbeat_time)
             background_tasks.append(self._tasks.create_task(self._log_archiver.run_forever()))
             background_tasks.append(self._tasks.create_task(self._election.keep_etcd_leader_local()))
             while self.successor is None:
@@ -125,7 +136,7 @@ class Term:
                 self._signing_keys,
             )
             self.runner = CoreRunner(core, follower, self._writer, self._get_time)
-            self.runner.wait_for_archive = self._log_archiver.wait_for_archive
+            self.runner.wait_for_archive = self._wait_until_acknowledgeable
             core.context.get_archived_sequence = self._log_archiver.get_archived_sequence
             search = UnknownOutputSearch(state, self._pool, self.runner.apply_changes, self._load_servers)
             follower.handle_commit()
@@ -143,11 +154,19 @@ class Term:
             self.runner = None
             state.observers[:] = observers
 
+    async def _wait_until_acknowledgeable(self, request: BrokerRequest[Any], reply: Any) -> None:
+        """The holders of read leases confirm the delta while it is archived."""
+        assert self.read_leases
+        sequence = self._writer.head.sequence
+        await self._log_archiver.wait_for_archive(request, reply)
+        await self.read_leases.wait_until_visible(sequence, request)
+
     async def _commit_changes(self, changes: list[Change], now: float, deadline: float = math.inf) -> None:
         is_idle = self._checkpoint_task is None or self._checkpoint_task.done()
         # At this moment the state has no uncommitted change other than `changes`.
         checkpoint = is_idle and self._follower.logged.is_checkpoint_due() and self._writer.prepare_checkpoint()
-        await self._writer.commit_changes(changes, now, self._indexes.context.take_environments(), deadline)
+        with self.read_leases.record_commit(changes) if self.read_leases else contextlib.nullcontext():
+            await self._writer.commit_changes(changes, now, self._indexes.context.take_environments(), deadline)
         self._follower.handle_commit()
         if checkpoint:
             self._checkpoint_task = self._tasks.create_task(self._writer.write_checkpoint(*checkpoint))

@@ -108,6 +108,7 @@ PATCHES = {
     "site-rollback": ("costage.store.disk_guard", set_result("DiskGuard.confirm_disk", True)),
     "restores": ("costage.store.log_archive.selection", set_result("ChainSelector.list_awaited_servers", [])),
     "cut-links": ("costage.transfer.detour", set_result("choose_forwarder", None)),
+    "read-leases": ("costage.store.read_leases.table", set_result("ReadLeaseTable.get_visible_time", 0.0)),
     "appends": ("costage.broker.storage.outputs", set_result("OutputNames.check_version", None)),
     "job-results": ("costage.store.output_names", set_result("select_rerun_outputs", [])),
 }
