@@ -45,14 +45,13 @@ def isolate_site(scenario):
     return [Fault("partition", ["east"], names, other_names, offset=13, duration=10)]
 
 
-def isolate_readers(scenario):
-    """Each site in turn loses its links while its agent has a read lease."""
-    faults = []
-    for index, site in enumerate(2 * ["east", "west"]):
-        names = scenario.list_processes(site=site)
-        other_names = [name for name in scenario.processes if name not in names]
-        faults.append(Fault("partition", [site], names, other_names, offset=6 + 8 * index, duration=2))
-    return faults
+def isolate_agents(scenario):
+    """Each agent in turn loses etcd and the brokers while it has a read lease, and its clients still reach it."""
+    others = [*scenario.list_processes("etcd"), *scenario.list_processes("broker")]
+    return [
+        Fault("partition", [name, ",".join(others)], [name], others, offset=6 + 5 * index, duration=2)
+        for index, name in enumerate(2 * scenario.list_processes("agent"))
+    ]
 
 
 def cut_link(scenario):
@@ -73,7 +72,7 @@ EXPERIMENTS = {
     "site-rollback": (lambda scenario: plan_hidden_rollback(scenario, ["east", "west", "archive"], 2), "stale_output"),
     "restores": (lambda scenario: [], "missing_output"),
     "cut-links": (cut_link, "delayed_read"),
-    "read-leases": (isolate_readers, "stale_output"),
+    "read-leases": (isolate_agents, "stale_output"),
     "appends": (lambda scenario: [], "lost_append"),
     "job-results": (lambda scenario: [], "wrong_result"),
 }
