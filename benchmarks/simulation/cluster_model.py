@@ -190,7 +190,7 @@ class ClusterModel:
                 and plan.site not in self.unreachable
                 and (job_id, plan.attempt) not in self.sites[plan.site].runs
             ):
-                self.runs[job_id] = JobRun(self.state, plan, self.profiles[job_id], self.outputs)
+                self.runs[job_id] = JobRun(self.state, plan, self.profiles[job_id], self.outputs, self.runs.get(job_id))
                 self.sites[plan.site].runs[job_id, plan.attempt] = self.runs[job_id]
 
     def _is_report_due(self, name: str, has_news: bool) -> bool:

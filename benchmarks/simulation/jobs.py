@@ -7,7 +7,16 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from benchmarks.simulation.outputs import OutputModel
-from costage.model.jobs import JobPlan, JobState, Notice, NoticeKind, compute_reserved_rate, find_stop_notice
+from costage.model.jobs import (
+    STARVATION_CODE,
+    TASKS_LOST_CODE,
+    JobPlan,
+    JobState,
+    Notice,
+    NoticeKind,
+    compute_reserved_rate,
+    find_stop_notice,
+)
 from costage.model.records import ReplicaState
 from costage.model.state import ClusterState
 from costage.model.tasks import decode_task_set, encode_task_set, list_unfinished_tasks
@@ -31,6 +40,8 @@ class JobProfile(NamedTuple):
     starvation_timeout: float = math.inf
     wait_fraction: float = 0.0
     """The part of its time that a worker waits for the read path although disks and links keep up."""
+    stalled_tasks: frozenset[int] = frozenset()
+    """The tasks that get no data in the first attempt, and so starve after `starvation_timeout`."""
 
 
 @dataclass
@@ -44,7 +55,10 @@ class TaskRun:
 
 
 class JobRun:
-    def __init__(self, state: ClusterState, plan: JobPlan, profile: JobProfile, outputs: OutputModel) -> None:
+    def __init__(
+        self, state: ClusterState, plan: JobPlan, profile: JobProfile, outputs: OutputModel, previous: "JobRun | None"
+    ) -> None:
+        self.earlier_tasks: dict[int, TaskRun] = previous.earlier_tasks | previous.exited if previous else {}
         self._state, self.plan, self.profile, self._outputs = state, plan, profile, outputs
         self._job = state.jobs[plan.job_id]
         self._unstarted = set(list_unfinished_tasks(self._job, state.job_statuses[plan.job_id]))
@@ -53,10 +67,12 @@ class JobRun:
         self.running: dict[int, TaskRun] = {}
         self.exited: dict[int, TaskRun] = {}
         self._finished: list[int] = []
+        self._stopped: list[int] = []
+        self._stalled_tasks = frozenset[int]() if plan.attempt else profile.stalled_tasks
         self._starved_time = self._read_size = 0.0
         self._notices: tuple[Notice, ...] = ()
         self.state = JobState.RUNNING
-        self.has_news = self.has_remote_reads = False
+        self.has_news = self.has_remote_reads = self._is_revoked = False
 
     def sum_rates(self) -> dict[str, float]:
         rates: dict[str, float] = {}
@@ -90,7 +106,8 @@ class JobRun:
                 assert replica and replica.state is ReplicaState.SEALED, f"job {plan.job_id} lacks file {file_id}"
             is_remote = not self._job.spec.files_per_task and any(key in plan.remote_sources for key in file_ids[:1])
             wait_time = profile.remote_wait_time * is_remote
-            duration = profile.startup_time + wait_time + profile.task_times[index]
+            run_time = profile.starvation_timeout if index in self._stalled_tasks else profile.task_times[index]
+            duration = profile.startup_time + wait_time + run_time
             self.running[index] = TaskRun(now + profile.startup_time, duration, self._compute_rates(index), wait_time)
 
     def follow_state(self, now: float) -> None:
@@ -117,8 +134,9 @@ class JobRun:
         speed *= 1 - self.profile.wait_fraction
         reserved_rate = compute_reserved_rate(self.plan.rate, self._state.job_statuses[self._job.job_id].notices)
         self._starved_time = (self._starved_time + duration) * (speed * self._job.rate < 0.5 * reserved_rate)
-        if self._starved_time > self.profile.starvation_timeout and not self._notices:
-            self._notices = (Notice(NoticeKind.REVOKED, "starved", f"a worker got {speed:.0%} of its rate"),)
+        if self._starved_time > self.profile.starvation_timeout and not self._is_revoked:
+            self._notices += (Notice(NoticeKind.REVOKED, STARVATION_CODE, f"a worker got {speed:.0%} of its rate"),)
+            self._is_revoked = True
         self._read_size += speed * duration * sum(self.sum_rates().values())
         while self.running and duration > 0:
             step = min(duration, min(task.remaining_time for task in self.running.values()) / max(speed, 1e-9))
@@ -128,15 +146,24 @@ class JobRun:
                 task.wait_time += (1 - speed) * step
                 if task.remaining_time <= 1e-9:
                     task.end_time, self.exited[index], self.has_news = now, self.running.pop(index), True
-                    self._save_outputs(index)
+                    (self._stop_task if index in self._stalled_tasks else self._save_outputs)(index)
             self._start_tasks(now)
+
+    def _stop_task(self, index: int) -> None:
+        reason = f"in task {index}, a worker got no data"
+        self._notices += (Notice(NoticeKind.TASK_REVOKED, STARVATION_CODE, reason, self._job.rate, index),)
+        self._stopped.append(index)
+        self._end_if_finished()
+
+    def _end_if_finished(self) -> None:
+        has_results = len(self._finished) + len(self._stopped) == len(self.exited)
+        if has_results and not (self._unstarted or self.running) and self.state is JobState.RUNNING:
+            self.state = JobState.REVOKED if self._stopped else JobState.COMPLETED
 
     def _save_outputs(self, index: int) -> None:
         def finish_task() -> None:
             self._finished.append(index)
-            is_last = not (self._unstarted or self.running) and len(self._finished) == len(self.exited)
-            if is_last and self.state is JobState.RUNNING:
-                self.state = JobState.COMPLETED
+            self._end_if_finished()
 
         if size := int(self.profile.output_fraction * self.profile.task_sizes[index]):
             self._outputs.save_output(self.plan, size, finish_task)
@@ -149,6 +176,8 @@ class JobRun:
             self.plan.job_id,
             self.plan.attempt,
             self.state,
+            reason_code=TASKS_LOST_CODE if self._stopped and self.state is JobState.REVOKED else "",
+            failed_worker_indexes=tuple(self._stopped) if self.state.is_final else (),
             reason=self._outputs.errors.get(self.plan.job_id, ""),
             notices=self._notices,
             finished_tasks=encode_task_set(self._finished),

@@ -23,6 +23,8 @@ class OutputModel:
         self._config, self._state, self._network, self._call = config, state, network, call
         self.uses_space = True
         """Without it, outputs take only link and disk time."""
+        self.is_save_delayed: Callable[[], bool] = lambda: False
+        """Whether a save waits for one more step."""
         self.errors: dict[int, str] = {}
         """By job id, why a save was refused."""
         self._upload_ids = map(str, itertools.count())
@@ -47,6 +49,9 @@ class OutputModel:
     def send_requests(self) -> None:
         saves, self._waiting_saves = self._waiting_saves, []
         for plan, size, on_completion in saves:
+            if self.is_save_delayed():
+                self.save_output(plan, size, on_completion)
+                continue
             try:
                 first_site, second_site = self._reserve_sites(plan, size)
             except QuotaExceededError as error:

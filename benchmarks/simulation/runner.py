@@ -1,6 +1,7 @@
 """Runs a workload of the main benchmark on the cluster model."""
 
 import math
+import random
 from collections import deque
 from typing import Any, NamedTuple
 
@@ -43,6 +44,10 @@ class DataPath(NamedTuple):
     """The part of its time in which a scanning worker does not wait, while disks and links keep up."""
     drive_efficiency: float = 1.0
     """The part of its rate at which a drive reads inside a file."""
+    task_success: float = 1.0
+    """The part of the scanning tasks and shares that do not starve in a job's first attempt."""
+    save_efficiency: float = 1.0
+    """The probability that a save proceeds in a second."""
 
 
 def _accelerate_config(config: ClusterConfig, factor: float) -> ClusterConfig:
@@ -86,6 +91,8 @@ class Simulation:
         for mover in model.drives.values():
             mover.drive.efficiency = data_path.drive_efficiency
         model.outputs.uses_space = factor == 1
+        self._generator = random.Random(workload.parameters.seed)
+        model.outputs.is_save_delayed = self._draw_save_delay
         model.slices_per_step = round(model.slices_per_step * factor * step_factor)
         model.time_step *= step_factor
         for name, site in model.sites.items():
@@ -107,6 +114,9 @@ class Simulation:
 
     def _convert_time(self, time: float) -> float:
         return (time - self._start_time) * self._factor
+
+    def _draw_save_delay(self) -> bool:
+        return self._generator.random() < (1 - self._data_path.save_efficiency) ** self.model.time_step
 
     def _set_fault(self, fault: Fault, is_active: bool) -> None:
         model = self.model
@@ -162,7 +172,13 @@ class Simulation:
             remote_wait_time=REMOTE_WAIT_TIME / factor,
             starvation_timeout=STARVATION_TIMEOUT / factor,
             wait_fraction=(1 - self._data_path.scan_efficiency) * (job.pattern == "scan"),
+            stalled_tasks=frozenset(
+                index
+                for index in range(1, len(tasks))
+                if job.pattern == "scan" and self._generator.random() >= self._data_path.task_success
+            ),
         )
+        result.has_starved_task = bool(model.profiles[view.id].stalled_tasks)
         result.job_id = view.id
         result.first_estimated_start = view.estimated_start and self._convert_time(view.estimated_start)
         self._unfinished[view.id] = job, result
@@ -196,7 +212,7 @@ class Simulation:
                         task.wait_time * self._factor,
                         verified_size=int(run.profile.task_sizes[index]),
                     )
-                    for index, task in run.exited.items()
+                    for index, task in (run.earlier_tasks | run.exited).items()
                 ]
 
     def run_workload(self) -> RunRecord:

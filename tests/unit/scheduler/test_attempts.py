@@ -123,3 +123,19 @@ def test_completed_job_cannot_be_queued_again(create_model):
     model = create_model({"a": 20})
     with pytest.raises(ValueError, match="from completed to queued"):
         model.core.scheduler._lifecycle.requeue_job(model.run_job("/data/a").id, Reason("retry", ""))
+
+
+def test_starved_share_runs_again_before_its_dataset_can_be_evicted(create_model):
+    sites = Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, SERVERS)
+    model = create_model({"a": 70, "b": 70}, sites=sites, recall_window=1.0)
+    job_id = model.submit("/data/a", runtime=60)
+    model.profiles[job_id] = model.profiles[job_id]._replace(stalled_tasks=frozenset({3}), starvation_timeout=10)
+    model.wait_for_state(job_id, "running")
+    other_id = model.submit("/data/b", user="other")
+    model.advance_until(lambda: model.state.job_statuses[job_id].attempt)
+    model.restart_broker()
+    model.wait_for_state(job_id, "running", timeout=2)
+    assert model.state.job_statuses[job_id].worker_indexes == (3,)
+    model.wait_for_state(job_id, "completed")
+    model.wait_for_state(other_id, "completed")
+    assert model.summarize_tape().amplification == 1

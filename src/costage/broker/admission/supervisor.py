@@ -107,7 +107,7 @@ class Replanner:
         return True
 
     def _have_shares_exited(self, booking: Booking) -> bool:
-        if booking.job.spec.files_per_task or not booking.exited_tasks:
+        if booking.job.spec.files_per_task or not booking.exited_tasks or self._lifecycle.will_rerun_shares(booking):
             return False
         unfinished = get_unfinished_tasks(booking.job, self._context.state.job_statuses[booking.job.job_id])
         return not subtract_task_set(unfinished, booking.exited_tasks)

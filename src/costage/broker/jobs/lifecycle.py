@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext
-from costage.broker.jobs.bookings import Booking, BookingTable
+from costage.broker.jobs.bookings import Booking, BookingTable, build_proposal
 from costage.broker.jobs.fair_share import FairShare
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause
@@ -210,13 +210,39 @@ class JobLifecycle:
         )
         # This looks up outputs, so it may raise, which it must not once the booking is gone.
         refusal = self.find_requeue_refusal(job, reason) if should_requeue else None
+        keeps_files = reason.code == TASKS_LOST_CODE and booking.proposal.uses and self.will_rerun_shares(booking)
         self.release_booking(now, job.job_id)
         if refusal:
             self.end_job(now, job.job_id, JobState.FAILED, refusal)
         elif should_requeue:
             self.requeue_job(job.job_id, reason)
+            if keeps_files:
+                self._renew_booking(now, booking)
         else:
             self.end_job(now, job.job_id, state, reason)
+
+    def will_rerun_shares(self, booking: Booking) -> bool:
+        """Return whether a job without tasks has starved shares, and needs its whole dataset again for them."""
+        notices = self._statuses[booking.job.job_id].notices
+        has_starved = any(notice.kind is NoticeKind.TASK_REVOKED for notice in notices)
+        return has_starved and not (booking.job.spec.files_per_task or self.is_stopping(booking))
+
+    def _renew_booking(self, now: float, previous: Booking) -> None:
+        """Admit the next attempt with the pins of `previous`, behind the starts that are already guaranteed."""
+        job, site, job_input = previous.job, previous.plan.site, self.table.inputs.get_input(previous.job.job_id)
+        if len(job_input.file_ids) < len(job.file_ids):
+            return  # An input was removed, for which the job fails.
+        start = max([now, *(each.booked_start for each in self._bookings.values() if each.started_at is None)])
+        booking = self.table.add_booking(build_proposal(self._index, job_input, site, previous.proposal.sources))
+        self.table.pin_sources(booking, booking.proposal)
+        booking.booked_start, booking.progressed_at = start, now
+        booking.plan = replace(
+            booking.plan,
+            remote_sources=previous.plan.remote_sources,
+            estimated_start=start,
+            start_deadline=start + job.time_limit + self._context.config.server_lost_timeout,
+        )
+        self.admit_job(booking)
 
     def find_requeue_refusal(self, job: Job, reason: Reason) -> Reason | None:
         """Return why the job fails instead of being queued again for `reason`."""
