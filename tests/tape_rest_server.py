@@ -5,6 +5,7 @@ import re
 import sys
 import threading
 import uuid
+import zlib
 from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import unquote
@@ -28,6 +29,8 @@ class TapeRestServer(ThreadingHTTPServer):
         self.unavailable_paths, self.truncated_paths, self.ranges = set(), set(), []
         self.supports_ranges, self.library, self.pending, self.lock = True, library, set(), threading.Lock()
         self.cancelled, self.missing_error = set(), "no such file"
+        self.buffered_paths, self.corrupt_upload_count, self.uploads = set(), 0, []
+        """An upload stays on the service's disks until a test clears `buffered_paths`."""
         self.intercept = lambda handler: False
         """Returns True after answering a request in place of the service."""
         self.stage_error, self.offline_status = "", 404
@@ -90,7 +93,9 @@ class TapeRestServer(ThreadingHTTPServer):
                 return 201, {"requestId": request_id}
             case "POST", ["archiveinfo"]:
                 return 200, [
-                    {"path": path} | ({"locality": "TAPE"} if path in self.contents else {"error": self.missing_error})
+                    {"path": path, "locality": "DISK" if path in self.buffered_paths else "TAPE"}
+                    if path in self.contents
+                    else {"path": path, "error": self.missing_error}
                     for path in body["paths"]
                 ]
             case "GET", ["stage", request_id] if request_id in self.requests:
@@ -136,6 +141,35 @@ class _Handler(BaseHTTPRequestHandler):
         headers = {"Content-Length": len(body), "Content-Type": "application/octet-stream"}
         self.send_body(status, body[:-10] if self.close_connection else body, **headers)
 
+    def handle_expect_100(self):
+        """The door redirects an upload before it has the body."""
+        if self.path.endswith("?transfer=a%2Fb"):
+            return super().handle_expect_100()
+        self.close_connection = True
+        if self.headers["Authorization"] != f"Bearer {self.server.token}":
+            return self.send_body(403, b"no storage.create")
+        return self.send_body(307, Location=f"{self.server.url}{self.path}?transfer=a%2Fb")
+
+    def store_file(self, path, body):
+        """Like EOS, it ignores `Digest`, and replaces an existing file."""
+        server = self.server
+        if server.corrupt_upload_count > 0:
+            server.corrupt_upload_count, body = server.corrupt_upload_count - 1, body[::-1]
+        server.contents[path] = body
+        server.buffered_paths.add(path)
+        server.uploads.append(path)
+        self.send_body(201)
+
+    def change_name(self, path):
+        server, new_path = self.server, unquote(self.headers.get("Destination", "").removeprefix(self.server.url))
+        if path not in server.contents or (new_path in server.contents and self.headers["Overwrite"] == "F"):
+            return self.send_body(412 if path in server.contents else 404)
+        content = server.contents.pop(path)
+        if new_path:
+            server.contents[new_path] = content
+            server.buffered_paths.add(new_path)
+        return self.send_body(201 if new_path else 204)
+
     def handle_request(self):
         server, body = self.server, self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if server.intercept(self):
@@ -143,6 +177,8 @@ class _Handler(BaseHTTPRequestHandler):
         if self.path == "/.well-known/wlcg-tape-rest-api":
             endpoints = [{"uri": f"{server.url}/api/v0", "version": "v0.1"}, {"uri": server.endpoint, "version": "v1"}]
             self.send_body(200, json.dumps({"sitename": "mock", "endpoints": endpoints}).encode())
+        elif self.command == "PUT":
+            self.store_file(unquote(self.path.removesuffix("?transfer=a%2Fb")), body)
         elif self.path.endswith("?transfer"):
             self.send_file(unquote(self.path.removesuffix("?transfer")))
         elif self.headers["Authorization"] != f"Bearer {server.token}" and not self.connection.getpeercert():
@@ -153,12 +189,17 @@ class _Handler(BaseHTTPRequestHandler):
                     self.command, self.path.split("/")[3:], json.loads(body or "null")
                 )
             self.send_body(status, json.dumps(reply).encode() if reply else b"")
+        elif self.command in ("MOVE", "DELETE"):
+            self.change_name(unquote(self.path))
         else:
             self.send_body(307 if server.dialect == "eos" else 302, Location=f"{server.url}{self.path}?transfer")
 
     def do_HEAD(self):
         """The namespace answers, without a pool."""
         content = self.server.contents.get(unquote(self.path))
-        self.send_body(404 if content is None else 200, **{"Content-Length": len(content or b"")})
+        headers = {"Content-Length": len(content or b"")}
+        if content is not None and self.headers["Want-Digest"] == "adler32":
+            headers["Digest"] = f"adler32={zlib.adler32(content):08x}"
+        self.send_body(404 if content is None else 200, **headers)
 
-    do_GET = do_POST = do_DELETE = handle_request
+    do_GET = do_POST = do_PUT = do_MOVE = do_DELETE = handle_request

@@ -1,6 +1,7 @@
 """Jobs on real tape backends, chosen in the configuration."""
 
 import random
+import shlex
 import socket
 import sys
 from collections import Counter
@@ -24,6 +25,7 @@ from tests.cold_dataset import FILE_SIZE, JOB_TIMEOUT, WORKER_SCRIPT, read_mover
 from tests.cta_library import CtaLibrary
 from tests.tape_rest_server import TapeRestServer
 from tests.unit.test_tape_random_faults import REST_FAULTS
+from tests.unit.test_tape_writes import WRITE_COMMAND
 
 ALGORITHMS = {"/data/a": "adler32", "/data/b": "md5", "/data/c": "sha256", "/data/missing": "adler32"}
 *PATHS, MISSING_PATH = ALGORITHMS
@@ -60,13 +62,19 @@ def test_command_backend_survives_an_outage(start_testbed, tmp_path):
     for path in PATHS:
         (tmp_path / path[1:]).write_bytes(generate_content(path, 0, FILE_SIZE))
     script = f'if ! test -e {tmp_path}/online; then echo "$0: connection refused" >&2; exit 1; fi; cat "$0"'
-    testbed = start_cluster(start_testbed, "command", {"command": ["sh", "-c", script, f"{tmp_path}{{path}}"]})
+    write_script = f"action=$1 path=$2; shift 2; [ $action = rename ] && set -- {tmp_path}$1; "
+    write_script += f'exec {shlex.join(WRITE_COMMAND)} $action {tmp_path}$path "$@"'
+    options = {"command": ["sh", "-c", script, f"{tmp_path}{{path}}"], "write_command": ["sh", "-c", write_script, ""]}
+    testbed = start_cluster(start_testbed, "command", options)
     jobs = testbed.start_function("east", lambda: check_jobs(submit_jobs(), "No such file"))
     wait_until(lambda: read_mover_logs(testbed).count(f"{PATHS[0]}: connection refused") >= MAX_READ_COUNT)
     listing = testbed.run_command("archive", ["costage", "admin", "recalls"], user="admin").stdout
     (tmp_path / "online").touch()
     jobs.wait_for_result(JOB_TIMEOUT)
     assert f"{PATHS[0]}: connection refused" in listing and "0 failed files" in listing
+    (tmp_path / "data/demo").mkdir()
+    (marker := tmp_path / "data/demo/buffering").touch()
+    assert testbed.run_function("east", archive_output, marker.unlink) == marker.with_name("skim").read_bytes()
 
 
 def test_entry_of_size_zero_is_read_only_with_the_checksum_of_an_empty_file(start_testbed):
@@ -98,11 +106,25 @@ def test_rest_backend_survives_an_expired_token_and_an_interrupted_download(star
             (tmp_path / "token").write_text("second")
             check_jobs(jobs, "no such file")
             wait_until(lambda: not server.requests and not server.pins)
+            assert archive_output(server.buffered_paths.clear) == server.contents["/data/demo/skim"]
             return sorted(path for paths in server.submissions for path in paths), list(filter(None, server.ranges))
 
     staged_paths, ranges = testbed.run_function("mover-0", run_jobs_beside_the_mover)
     assert staged_paths == PATHS + [MISSING_PATH] * MAX_READ_COUNT
     assert ranges == [f"bytes={19 * 2**19}-"]  # The end of the last whole block that the spool had.
+
+
+def archive_output(flush_buffer):
+    client, content = costage.Client(), generate_content("output", 0, FILE_SIZE)
+    with client.open("/outputs/demo/skim", "wb") as file:
+        file.write(content)
+    request = client.archive("/outputs/demo/skim", "/data/demo/skim")
+    wait_until(lambda: "has not yet written" in request.get_status().reason, timeout=JOB_TIMEOUT)
+    assert len(client.stat("/outputs/demo/skim").sites) == 2
+    flush_buffer()
+    assert request.wait(JOB_TIMEOUT).state == "completed"
+    assert client.stat("/data/demo/skim").is_on_tape and client.open("/data/demo/skim").read() == content
+    return content
 
 
 def prepare_service(tmp_path, backend):

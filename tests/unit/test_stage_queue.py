@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from costage.model.config import TapeConfig
 from costage.model.records import ClusterMap, FileInfo
 from costage.mover import messages
 from costage.mover.scheduler import DriveScheduler
@@ -102,7 +103,7 @@ def test_repeated_cancellation_keeps_the_files_that_the_library_has_read_meanwhi
 
 
 def test_scheduler_reads_a_withdrawn_file_that_is_online_and_returns_the_others():
-    config = SimpleNamespace(recall_window=RECALL_WINDOW, server_lost_timeout=30.0)
+    config = SimpleNamespace(recall_window=RECALL_WINDOW, server_lost_timeout=30.0, tape=TapeConfig("rest"))
     scheduler = DriveScheduler(config, SimpleNamespace(name="mover-0", spool_capacity=100), queue_depth=10)
     files = [FileInfo(index, f"/{index}", 1, index, "adler32:0") for index in range(2)]
     orders = [replace(RecallOrder(file, None, 0), is_withdrawn=True) for file in files]

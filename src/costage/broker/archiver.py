@@ -111,6 +111,15 @@ async def _archive_segment(runner: CoreRunner, kind: SegmentKind, segment: Segme
         runner.apply_changes(expire_job_segments(follower.state, follower.namespace))
 
 
+async def _publish_tape_files(runner: CoreRunner) -> None:
+    follower, requests = runner.follower, runner.core.write_requests
+    while publication := requests.select_publication(runner.get_time()):
+        segment_id = await follower.segments.save_segment(publication.segment)
+        runner.require_leadership()
+        requests.publish_files(runner.get_time(), publication, segment_id)
+        await follower.wait_until(lambda: SegmentKind.FILES not in follower.namespace.get_stale_kinds())
+
+
 async def run_archiver(runner: CoreRunner) -> None:
     while True:
         await asyncio.sleep(_CHECK_INTERVAL)
@@ -121,5 +130,6 @@ async def run_archiver(runner: CoreRunner) -> None:
                 await _archive_segment(runner, SegmentKind.OUTPUTS, segment)
             if not runner.follower.namespace.get_stale_kinds():
                 runner.apply_changes(compact_output_segments(runner.follower.state, runner.follower.catalog))
+            await _publish_tape_files(runner)
         except UnavailableError as error:
-            _logger.warning("cannot archive old records: %s", error)
+            _logger.warning("cannot save a segment: %s", error)

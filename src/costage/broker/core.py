@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
@@ -32,6 +32,9 @@ from costage.broker.storage.uploads import UploadManager
 from costage.broker.tape.catalog_changes import CatalogChanges
 from costage.broker.tape.failures import RecallFailures
 from costage.broker.tape.seal_waits import SealWaits
+from costage.broker.tape.write_dispatch import WriteDispatcher
+from costage.broker.tape.write_requests import WriteRequests
+from costage.broker.tape.write_table import WriteTable
 from costage.broker.tasks import TaskOutputs
 from costage.model.attempts import require_running_attempt
 from costage.model.config import ClusterConfig
@@ -88,7 +91,10 @@ class BrokerCore:
         self._migrator = LayoutMigrator(context, self._restripes)
         self._maintenance = MaintenanceTable(context)
         self._deputies = DeputyTable(context)
-        names = OutputNames(context, self._fail_former_reader)
+        writes = WriteTable(context)
+        names = OutputNames(context, self._fail_former_reader, writes)
+        self.write_requests = WriteRequests(context, writes, names, indexes.tape)
+        self._write_dispatcher = WriteDispatcher(context, writes, indexes.tape)
         self._uploads = UploadManager(context, names, content_key)
         self._tasks = TaskOutputs(context, names, self._uploads)
         self.scheduler = Scheduler(indexes, now)
@@ -101,6 +107,7 @@ class BrokerCore:
         self.handlers: Handlers = {
             **RecallFailures(context, self._overview.mover_reports).handlers,
             **names.handlers,
+            **self.write_requests.handlers,
             **OutputSharing(context).handlers,
             **self._uploads.handlers,
             **self._tasks.handlers,
@@ -144,6 +151,7 @@ class BrokerCore:
         reply: ReplyT = self.handlers[type(request)](now, self.context.state.add_shared_paths(identity), request)
         if isinstance(reply, MoverOrders):
             self._seal_waits.mark_orders(now, reply)
+            reply = cast(ReplyT, self._write_dispatcher.add_orders(now, message, reply))
         return reply
 
     def handle_tick(self, now: float) -> None:
@@ -158,6 +166,7 @@ class BrokerCore:
         self._replicas.handle_tick(now)
         self._uploads.handle_tick(now)
         self._tasks.handle_tick(now)
+        self.write_requests.handle_tick(now)
         self._repairer.handle_tick(now)
         self.scheduler.handle_tick(now)
         self.guard.handle_tick(now)

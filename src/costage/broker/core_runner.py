@@ -154,7 +154,7 @@ class CoreRunner:
         match request:
             case GetJob() if reply.state == request.known_state:
                 return self._job_events.setdefault(reply.id, asyncio.Event())
-            case MoverReport() if not reply.orders:
+            case MoverReport() if not (reply.orders or reply.write_orders):
                 return self._commit_event
         return None
 

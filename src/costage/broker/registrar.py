@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import secrets
 from collections.abc import Sequence
 
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from costage.broker.core_runner import CoreRunner
 from costage.model.errors import ConflictError, UsageError
 from costage.model.identity import Identity
-from costage.model.paths import normalize_path
+from costage.model.paths import list_ancestors, normalize_path
 from costage.model.records import FileInfo
 from costage.model.segments import ArchiveFile, Segment, SegmentKind, validate_archive_file
 from costage.protocol.store_api import (
@@ -22,14 +23,6 @@ from costage.protocol.store_api import (
 )
 from costage.store.catalog import Catalog
 from costage.store.segment_store import STAGING_TIMEOUT
-
-
-def _list_ancestors(paths: Sequence[str]) -> set[str]:
-    ancestors: set[str] = set()
-    for path in paths:
-        while (path := path.rpartition("/")[0]) and path not in ancestors:
-            ancestors.add(path)
-    return ancestors
 
 
 def _complete_tape_position(file: ArchiveFile, existing: FileInfo) -> ArchiveFile:
@@ -47,13 +40,13 @@ def build_segment(catalog: Catalog, files: Sequence[ArchiveFile]) -> tuple[Segme
         raise UsageError(f"a segment must have at most {MAX_SEGMENT_FILE_COUNT} distinct files, in path order")
     existing_files = {file.path: file for file in catalog.find_files(paths)}
     directories = catalog.find_directories(paths)
-    ancestors = {file.path for file in catalog.find_files(_list_ancestors(paths))}
+    ancestors = {file.path for file in catalog.find_files(list_ancestors(paths))}
     new_files, updated_files, removed_ids, result = [], [], [], StagingResult(None, [], [])
     for file in files:
         validate_archive_file(file)
         if file.path in directories:
             result.conflicts.append(f"{file.path}: the catalog has a directory of this name")
-        elif ancestors and (conflicts := ancestors & _list_ancestors([file.path])):
+        elif ancestors and (conflicts := ancestors & list_ancestors([file.path])):
             result.conflicts.append(f"{file.path}: {conflicts.pop()} is a file in the catalog, not a directory")
         elif (existing := existing_files.get(file.path)) is None:
             new_files.append(file)
@@ -92,6 +85,7 @@ async def stage_segment(runner: CoreRunner, identity: Identity, request: StageSe
     follower, files = runner.follower, request.files
     follower.namespace.require_segments(SegmentKind.FILES)
     version, staged_at = _get_catalog_version(runner), runner.get_time()
+    runner.core.write_requests.import_time = staged_at
     if request.removed_path is None:
         segment, result = await asyncio.to_thread(build_segment, follower.catalog, files)
     else:
@@ -113,6 +107,7 @@ async def commit_segments(runner: CoreRunner, identity: Identity, request: Commi
     if any(segment.catalog_version != version or now - segment.staged_at > STAGING_TIMEOUT for segment in segments):
         raise ConflictError("the catalog or the active broker changed during the registration: nothing was registered")
     runner.require_leadership()
+    runner.core.write_requests.import_time = -math.inf
     if removed_ids := {file_id for segment in segments for file_id in segment.removed_file_ids}:
         runner.core.catalog_changes.withdraw_files(now, removed_ids)
     for segment in segments:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, Literal, Unpack, overload
 
 from msgspec.structs import replace
 
+from costage.client.archiving import ArchiveRequest
 from costage.client.job_spec import (
     DatasetArgument,
     JobOptions,
@@ -32,7 +33,7 @@ from costage.model.jobs import ANY_SITE, JobKind, JobSpec, JobState
 from costage.model.paths import is_job_directory, normalize_path
 from costage.model.patterns import list_job_searches
 from costage.model.records import Dataset
-from costage.protocol import job_api, user_api
+from costage.protocol import job_api, tape_api, user_api
 from costage.protocol.batches import split_batches
 from costage.protocol.rpc_base import GetIdentity
 from costage.protocol.unfinished_outputs import unmark_output
@@ -193,6 +194,15 @@ class Client:
 
     def list_shares(self) -> list[user_api.OutputShare]:
         return self.session.call(user_api.ListShares())
+
+    def archive(self, source: PathArgument, destination: PathArgument) -> ArchiveRequest:
+        """Move an output, or a directory of outputs, to tape. A repetition returns the same request, or resumes it."""
+        paths = _normalize_argument(source), _normalize_argument(destination)
+        status = self.session.call(tape_api.ArchiveOutputs(*paths, self.session.allow_incomplete))
+        return ArchiveRequest(self.session, status)
+
+    def list_archive_requests(self) -> list[tape_api.ArchiveStatus]:
+        return self.session.call(tape_api.ListArchiveRequests())
 
     def get_quota(self) -> user_api.Quota:
         return self.session.call(user_api.GetQuota())

@@ -148,6 +148,8 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     output_quota: Size | None = None
     recall_quota: Size | None = None
     """Like `output_quota`, the limit of each user for whom `costage admin quota` has set none."""
+    archive_root: Annotated[str, msgspec.Meta(pattern=r"^(/[^/]+)*/?$")] = "/data"
+    """Users archive outputs into its subdirectories that have their own or their groups' names."""
 
     def list_processes(self) -> list[ProcessConfig]:
         members = [member for member in self.etcd if not member.is_external]

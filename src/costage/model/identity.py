@@ -105,6 +105,21 @@ class Identity(msgspec.Struct, frozen=True):
         actions = ("storage.modify",) if modify else ("storage.create", "storage.modify")
         self._raise_denial(self._find_denial(actions, path, is_file=True), path)
 
+    def require_archive(self, path: str, archive_root: str) -> None:
+        """A scope on "/" is what every user has, so it opens only the directories of the caller's own names."""
+        directories = [
+            _split_components(f"{archive_root}/{name}") for name in (self.user, *self.groups) if name.strip("/.")
+        ]
+        components, caller = _split_components(path), self
+        if not any(components[: len(each)] == each and components != each for each in directories):
+            scopes = tuple(scope for scope in self.scopes if _split_components(scope.partition(":")[2]))
+            caller = msgspec.structs.replace(self, scopes=scopes)
+        reason = caller._find_denial(("storage.create", "storage.modify"), path, is_file=True)
+        if reason and caller is not self:
+            names = ", ".join(f"/{'/'.join(each)}/" for each in directories)
+            reason = f"outputs can be archived only below {names}, or a path that a storage.create scope names"
+        self._raise_denial(reason, path)
+
     def require_rename(self, path: str, new_path: str) -> None:
         """Check that `new_path` gives the caller no right to the content that `path` does not."""
         for action in ("storage.read", "storage.modify"):

@@ -1,6 +1,7 @@
 """Paths of the cluster's namespace."""
 
 import re
+from collections.abc import Iterable
 
 from costage.model.errors import UsageError
 
@@ -52,6 +53,14 @@ def escape_local_name(name: str) -> str:
 def is_within(path: str, directory: str) -> bool:
     """Return whether the normalized `path` is `directory` or lies below it."""
     return path == directory or path.startswith(directory.rstrip("/") + "/")
+
+
+def list_ancestors(paths: Iterable[str]) -> set[str]:
+    ancestors: set[str] = set()
+    for path in paths:
+        while (path := path.rpartition("/")[0]) and path not in ancestors:
+            ancestors.add(path)
+    return ancestors
 
 
 def is_output_path(path: str) -> bool:

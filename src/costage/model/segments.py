@@ -62,6 +62,8 @@ class Segment(msgspec.Struct, frozen=True, omit_defaults=True):
     """Gives two segments with the same content different ids."""
     removed_file_ids: tuple[int, ...] = ()
     """Files of earlier segments. A file whose content changed is removed, and added again with new ids."""
+    file_ids: tuple[int, ...] = ()
+    """If `files` were outputs, the ids that they keep."""
 
 
 class SegmentKind(enum.StrEnum):

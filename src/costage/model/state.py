@@ -41,6 +41,7 @@ from costage.model.records import (
 )
 from costage.model.segments import Archival, CatalogSegment, OutputTombstone, Purge
 from costage.model.striping.geometry import Layout
+from costage.model.tape_writes import TapeRequest, TapeWrite
 from costage.model.tasks import add_finished_tasks
 
 Change = (
@@ -77,6 +78,8 @@ Change = (
     | Server
     | SharedPaths
     | StaleCatalog
+    | TapeRequest
+    | TapeWrite
     | TaskCompletion
     | TaskGrant
     | Upload
@@ -154,6 +157,8 @@ class ClusterState:
         self.removed_contents: dict[int, RemovedContent] = {}
         self.pending_outputs: dict[int, PendingOutput] = {}
         self.outputs: dict[str, Output] = {}
+        self.tape_requests: dict[int, TapeRequest] = {}
+        self.tape_writes: dict[str, TapeWrite] = {}
         self.silences: dict[str, Silence] = {}
         self.timers: dict[str, Timer] = {}
         self.discarded_results: dict[int, DiscardedResult] = {}
@@ -190,6 +195,8 @@ class ClusterState:
             "PendingOutput": self.pending_outputs,
             "Output": self.outputs,
             "OutputTombstone": self.output_tombstones,
+            "TapeRequest": self.tape_requests,
+            "TapeWrite": self.tape_writes,
             "DiscardedResult": self.discarded_results,
             "Silence": self.silences,
             "Timer": self.timers,

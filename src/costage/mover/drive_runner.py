@@ -6,15 +6,17 @@ import logging
 import queue
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 
 from costage.model.config import TapeConfig
 from costage.model.records import FileInfo
 from costage.model.units import format_duration
 from costage.mover import messages
 from costage.mover.ledger import Ledger
+from costage.mover.output_reader import OutputReader
 from costage.mover.sender import Sender
 from costage.mover.spool import BlockSource, RecallSpool, convert_to_tape_file
+from costage.mover.tape_writer import execute_order, verify_chunks
 from costage.tape.drive import CartridgeBusyError, DriveFailedError, FileUnavailableError, TapeDrive, TapeReadError
 
 _logger = logging.getLogger(__name__)
@@ -30,10 +32,12 @@ class DriveRunner:
         stall_timeout: float,
         complete_read: Callable[[messages.ReadSucceeded], messages.ReadFile | None],
         fetch_blocks: BlockSource | None,
+        outputs: OutputReader,
     ) -> None:
         """`complete_read` runs on the drive's thread, and may return the next read, which then starts at once."""
         self._complete_read = complete_read
         self._fetch_blocks = fetch_blocks
+        self._outputs = outputs
         self._drive = drive
         self._spool = spool
         self._ledger = ledger
@@ -133,6 +137,8 @@ class DriveRunner:
                 return messages.FilesPrefetched(self._drive.prefetch_files(list(map(convert_to_tape_file, files))))
             case messages.ReadFile():
                 return self._read_file(command)
+            case messages.WriteFile():
+                return self._write_file(command)
             case _:
                 self._drive.release_cartridge()
                 self._drive.check_health()
@@ -140,6 +146,20 @@ class DriveRunner:
                     self._spool.check_writable()
                     self._is_spool_suspect = False
                 return messages.DriveReady()
+
+    def _write_file(self, command: messages.WriteFile) -> messages.WriteEnded:
+        def report_chunks(chunks: Iterable[bytes]) -> Iterator[bytes]:
+            for chunk in chunks:
+                self._record_progress()
+                yield chunk
+
+        order, self._previous_file = command.order, None
+        with contextlib.closing(self._outputs.iterate_chunks(order, command.cluster_map)) as source:
+            chunks = report_chunks(verify_chunks(order.file, source))
+            result = execute_order(self._drive, self._outputs.mover.name, order, chunks)
+        if result.error:
+            _logger.warning("cannot write %s to tape: %s", order.file.path, result.error)
+        return messages.WriteEnded(result)
 
     def _read_file(self, command: messages.ReadFile) -> messages.ReadEvent:
         file = command.entry.file

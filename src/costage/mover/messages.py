@@ -2,7 +2,8 @@
 
 import msgspec
 
-from costage.model.records import FileInfo, RecallCause, ReplicaLocation
+from costage.model.records import ClusterMap, FileInfo, RecallCause, ReplicaLocation
+from costage.protocol.mover_api import WriteOrder, WriteResult
 
 
 class LedgerEntry(msgspec.Struct, frozen=True):
@@ -47,6 +48,13 @@ class ReadFile(msgspec.Struct, frozen=True):
     needs_mount: bool = False
 
 
+class WriteFile(msgspec.Struct, frozen=True):
+    """Answered by `WriteEnded` or `DriveFailed`."""
+
+    order: WriteOrder
+    cluster_map: ClusterMap
+
+
 class SendFile(msgspec.Struct, frozen=True):
     """Write a verified spool file as a replica. Unless cancelled, answered by `SendSucceeded` or `SendFailed`."""
 
@@ -64,7 +72,7 @@ class DeleteSpoolFile(msgspec.Struct, frozen=True):
     entry: LedgerEntry
 
 
-Command = MountCartridge | CheckDrive | PrefetchFiles | ReadFile | SendFile | CancelSend | DeleteSpoolFile
+Command = MountCartridge | CheckDrive | PrefetchFiles | ReadFile | WriteFile | SendFile | CancelSend | DeleteSpoolFile
 
 
 class CartridgeMounted(msgspec.Struct, frozen=True):
@@ -112,6 +120,10 @@ class ReadFailed(msgspec.Struct, frozen=True):
     message: str
 
 
+class WriteEnded(msgspec.Struct, frozen=True):
+    result: WriteResult
+
+
 class SendSucceeded(msgspec.Struct, frozen=True):
     file: FileInfo
     may_lack_pieces: bool = False
@@ -128,5 +140,5 @@ class SendFailed(msgspec.Struct, frozen=True):
 
 
 ReadEvent = ReadSucceeded | ReadFailed | ReadDeferred
-DriveEvent = CartridgeMounted | CartridgeBusy | DriveReady | DriveFailed | FilesPrefetched | ReadEvent
+DriveEvent = CartridgeMounted | CartridgeBusy | DriveReady | DriveFailed | FilesPrefetched | ReadEvent | WriteEnded
 Event = DriveEvent | DriveStalled | SendSucceeded | PiecesWritten | SendFailed

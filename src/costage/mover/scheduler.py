@@ -17,7 +17,8 @@ from costage.model.records import ClusterMap, RecallCause
 from costage.model.units import format_size
 from costage.mover import messages
 from costage.mover.messages import Command, LedgerEntry
-from costage.protocol.mover_api import MoverOrders, MoverReport, RecallOrder, RecallResult
+from costage.mover.write_queue import WriteQueue
+from costage.protocol.mover_api import MoverOrders, MoverReport, RecallOrder, RecallResult, WriteResult
 from costage.tape.drive import MAX_READ_COUNT
 
 MAX_SWEEP_COUNT = 2
@@ -119,14 +120,17 @@ class DriveScheduler:
         self._first_sent_at = 0.0
         self._prefetch_time = -math.inf
         self._prefetched_paths: set[str] = set()
+        self._writes = WriteQueue(config.tape, queue_depth > 0)
 
     @property
     def has_orders(self) -> bool:
-        return bool(self._orders)
+        return bool(self._orders or self._writes.orders)
 
     @property
     def has_urgent_report(self) -> bool:
         """A success can wait for the next report while other files that were requested with it are unfinished."""
+        if self._writes.results and not self._writes.orders:
+            return True
         orders = list(filter(None, map(self._orders.get, self._results)))
         if self._returned or len(orders) < len(self._results) or any(each.error for each in self._results.values()):
             return True
@@ -141,6 +145,7 @@ class DriveScheduler:
     def build_report(self, now: float) -> MoverReport:
         self._sent_at = max(now + self._clock_offset, math.nextafter(self._sent_at, math.inf))
         self._first_sent_at = self._first_sent_at or self._sent_at
+        write = self._drive_command.order if isinstance(self._drive_command, messages.WriteFile) else None
         return MoverReport(
             mover=self._mover.name,
             mounted_cartridge=self._cartridge,
@@ -165,6 +170,8 @@ class DriveScheduler:
                 if key in self._orders
             },
             kept_file_ids=tuple(self._ledger[content_id].file.file_id for content_id in self._kept_files),
+            write_results=tuple(self._writes.results.values()),
+            written_path=write.file.path if write and write.sources else "",
         )
 
     def handle_orders(self, now: float, report: MoverReport, reply: MoverOrders) -> list[Command]:
@@ -175,6 +182,7 @@ class DriveScheduler:
         self._lease_end_time = report.sent_at - self._clock_offset + self._config.server_lost_timeout
         self._clock_offset += max(reply.latest_sent_at - self._sent_at, 0)
         self._orders = {order.file.content_id: order for order in reply.orders}
+        self._writes.handle_orders(report, reply)
         self._batch_sizes = Counter(map(_get_batch_key, reply.orders))
         self._deferral_messages = {key: text for key, text in self._deferral_messages.items() if key in self._orders}
         self._sweep.clear()
@@ -264,6 +272,8 @@ class DriveScheduler:
             if isinstance(event, messages.DriveFailed) and isinstance(command, messages.ReadFile):
                 self._spool[command.entry.file.content_id].is_resumable = False
                 self._record_interruption(command.entry.file.content_id, 1)
+            if isinstance(event, messages.DriveFailed) and isinstance(command, messages.WriteFile):
+                self._writes.record_result(WriteResult(command.order.order_id, error=event.message))
         if isinstance(event, messages.ReadEvent):
             self._deferral_messages.pop(event.file.content_id, None)
             self._interruption_counts.pop(event.file.content_id, None)
@@ -314,6 +324,8 @@ class DriveScheduler:
                 commands.append(self._delete_spool_file(replace(entry, failed_read_count=entry.failed_read_count + 1)))
                 if (order := self._orders.get(file.content_id)) and self._count_failures(order) >= MAX_READ_COUNT:
                     self._fail_order(order, f"{MAX_READ_COUNT} tape reads failed: {message}")
+            case messages.WriteEnded(result):
+                self._writes.record_result(result)
             case messages.SendSucceeded(file, may_lack_pieces):
                 spool_file = self._spool[file.content_id]
                 assert spool_file.sending is not None
@@ -388,6 +400,19 @@ class DriveScheduler:
 
     def _start_drive(self, now: float) -> list[Command]:
         """Return the commands for an idle drive. The last one occupies it."""
+        may_write = now < self._lease_end_time and not self._drive_error
+        if not (may_write and self._writes.claim_turn(now)):
+            commands = self._start_recall(now)
+            is_idle = not commands or isinstance(commands[-1], messages.CheckDrive)
+            # A write in a short pause of the recalls would cost them two mounts.
+            if not (may_write and self._writes.orders and is_idle and (self._queue_depth or not self._list_unread())):
+                return commands
+        if not (order := self._writes.take_order()):
+            return []
+        self._cartridge = None if order.sources else self._cartridge
+        return [messages.WriteFile(order, self.cluster_map)]
+
+    def _start_recall(self, now: float) -> list[Command]:
         has_lease = now < self._lease_end_time
         is_prefetching = self._queue_depth > 0 and not self._drive_error
         if is_prefetching and now >= self._prefetch_time:

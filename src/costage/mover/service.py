@@ -19,6 +19,7 @@ from costage.model.records import FileInfo, ReplicaLocation
 from costage.mover import messages
 from costage.mover.drive_runner import DriveRunner
 from costage.mover.ledger import Ledger
+from costage.mover.output_reader import OutputReader
 from costage.mover.scheduler import DriveScheduler, get_stall_timeout
 from costage.mover.send_channel import Channel
 from costage.mover.sender import Send, Sender, start_send_process
@@ -79,8 +80,9 @@ class Mover:
         )
         stall_timeout = get_stall_timeout(config)
         self._sender = Sender(channel, self.spool)
+        outputs = OutputReader(config, mover)
         self._drive_runner = DriveRunner(
-            drive, self.spool, self._ledger, self._sender, stall_timeout, self._complete_read, fetch_blocks
+            drive, self.spool, self._ledger, self._sender, stall_timeout, self._complete_read, fetch_blocks, outputs
         )
         self._scheduler_lock = threading.Lock()
         self._commands: deque[messages.Command] = deque()

@@ -3,6 +3,7 @@
 import msgspec
 
 from costage.model.records import ClusterMap, FileInfo, RecallCause, ReplicaLocation
+from costage.model.tape_writes import StoredFile
 from costage.protocol.rpc_base import ChangeRequest, Request
 
 
@@ -33,6 +34,28 @@ class RecallResult(msgspec.Struct, frozen=True):
     """Where the failed reads looked for the file."""
 
 
+class WriteOrder(msgspec.Struct, frozen=True):
+    """Describe `file` as the tape system has it. With `sources`, first write it if its name is free."""
+
+    order_id: int
+    file: FileInfo
+    """An output, with its path in the archive."""
+    sources: tuple[ReplicaLocation, ...] | None = None
+    movers: tuple[str, ...] = ()
+    """Those that may have left a temporary file."""
+
+
+class WriteResult(msgspec.Struct, frozen=True):
+    order_id: int
+    stored: StoredFile | None = None
+    """None without an `error` if the name is free."""
+    error: str = ""
+    is_corrupt: bool = False
+    """The tape system stored other bytes than it was sent, and the mover has removed them."""
+    is_refused: bool = False
+    """No further attempt can succeed."""
+
+
 class MoverOrders(msgspec.Struct, frozen=True):
     epoch: int
     orders: list[RecallOrder]
@@ -44,6 +67,7 @@ class MoverOrders(msgspec.Struct, frozen=True):
     """The files in the report's results of which the broker records no sealed replica."""
     kept_file_ids: frozenset[int] = frozenset()
     """The delivered files that must stay in the spool, because the broker may evict their last replicas."""
+    write_orders: list[WriteOrder] = msgspec.field(default_factory=list)
 
 
 class MoverReport(ChangeRequest[MoverOrders], frozen=True):
@@ -76,6 +100,9 @@ class MoverReport(ChangeRequest[MoverOrders], frozen=True):
     """Every read has been deferred for `server_lost_timeout`."""
     kept_file_ids: tuple[int, ...] = ()
     """Those of the latest reply's `kept_file_ids` that the spool has."""
+    write_results: tuple[WriteResult, ...] = ()
+    written_path: str = ""
+    """The file that the drive is uploading."""
 
     def list_subjects(self) -> list[str]:
         return [f"mover {self.mover}"]

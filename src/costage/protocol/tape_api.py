@@ -1,7 +1,9 @@
-"""Requests from operators about recalls."""
+"""Requests about tape: from operators about recalls, and from users who move outputs there."""
 
 import msgspec
 
+from costage.model.paths import normalize_path
+from costage.model.tape_writes import TapeRequestState
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest
 
 ARCHIVE_LOOKUP_LIFETIME = 1.0
@@ -34,3 +36,45 @@ class RetryRecalls(ChangeRequest[int], frozen=True):
 
     def list_subjects(self) -> list[str]:
         return []  # A delayed copy cannot clear a later failure.
+
+
+class ArchiveStatus(msgspec.Struct, frozen=True):
+    source: str
+    destination: str
+    user: str
+    state: TapeRequestState
+    reason: str
+    """What the request waits for, or why it failed."""
+    file_count: int
+    total_size: int
+    tape_file_count: int
+    tape_size: int
+    """Of the files whose tape copies are confirmed."""
+    requested_at: float
+    ended_at: float | None
+
+
+class ArchiveOutputs(ChangeRequest[ArchiveStatus], frozen=True):
+    source: str
+    destination: str
+    allow_incomplete: bool = False
+
+    def list_subjects(self) -> list[str]:
+        return [f"archive {normalize_path(self.destination)}"]
+
+
+class CancelArchiving(ChangeRequest[ArchiveStatus], frozen=True):
+    source: str
+    destination: str
+
+    def list_subjects(self) -> list[str]:
+        return [f"archive {normalize_path(self.destination)}"]
+
+
+class GetArchiveStatus(BrokerRequest[ArchiveStatus], frozen=True):
+    source: str
+    destination: str
+
+
+class ListArchiveRequests(BrokerRequest[list[ArchiveStatus]], frozen=True):
+    """Lists the caller's requests, or for an administrator all."""

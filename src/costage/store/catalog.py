@@ -123,6 +123,8 @@ class Catalog:
         self.segments = dict(self.segments)
 
     def load_segment(self, record: CatalogSegment, segment: Segment) -> None:
+        new_ids = segment.file_ids or range(record.first_file_id, record.first_file_id + len(segment.files))
+
         def insert_rows(connection: sqlite3.Connection) -> None:
             if connection.execute("SELECT 1 FROM segments WHERE segment_id = ?", (record.segment_id,)).fetchall():
                 return
@@ -134,16 +136,13 @@ class Catalog:
                 "INSERT INTO files VALUES (?,?,?,?,?,?,?)",
                 (
                     (file_id, file.path, file.size, content_id, file.checksum, file.cartridge, file.position)
-                    for file_id, file, content_id in zip(
-                        itertools.count(record.first_file_id), segment.files, segment.content_ids
-                    )
+                    for file_id, file, content_id in zip(new_ids, segment.files, segment.content_ids, strict=True)
                 ),
             )
             connection.executemany(
                 "UPDATE files SET checksum = ?, cartridge = ?, position = ? WHERE path = ?",
                 ((file.checksum, file.cartridge, file.position, file.path) for file in segment.updated_files),
             )
-            new_ids = range(record.first_file_id, record.first_file_id + len(segment.files))
             updated_paths = _encode_list(file.path for file in segment.updated_files)
             updated_rows = connection.execute(f"SELECT file_id FROM files WHERE path {_IN_LIST}", (updated_paths,))
             updated_ids = [file_id for (file_id,) in updated_rows]

@@ -10,7 +10,7 @@ import string
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -18,6 +18,7 @@ import msgspec
 
 from costage.model.config import Duration, TapeConfig
 from costage.model.errors import UsageError
+from costage.model.tape_writes import StoredFile
 from costage.tape.drive import (
     CHUNK_SIZE,
     CORRUPT_FILE_PATTERN,
@@ -32,6 +33,7 @@ from costage.tape.drive import (
 from costage.tape.fault_history import FaultHistory
 from costage.tape.stage_commands import CommandStageService, kill_process_group
 from costage.tape.staging import LibraryOptions, StageQueue
+from costage.tape.write_commands import CommandWriter
 
 _ERROR_TYPES = {
     os.EX_DATAERR: TapeReadError,
@@ -53,6 +55,7 @@ class CommandOptions(LibraryOptions, frozen=True):
     """Writes the file to standard output: from `{offset}` if it has that placeholder, else from the start."""
     stage_command: list[str] = msgspec.field(default_factory=list)
     """Makes bulk requests to a tape system that orders its own reads."""
+    write_command: list[str] = msgspec.field(default_factory=list)
     retry_delay: Duration = 30.0
 
 
@@ -62,6 +65,7 @@ class CommandDrive(TapeDrive):
         options = parse_options(config, CommandOptions)
         self._command, self.retry_delay = options.command, options.retry_delay
         self._translate_path = options.translate_path
+        self._writer = CommandWriter(options.write_command, options.timeout)
         self._service = CommandStageService(options.stage_command, options.timeout)
         self._queue = StageQueue(self._service, options)
         self.queue_depth = options.queue_depth if options.stage_command else 0
@@ -94,8 +98,24 @@ class CommandDrive(TapeDrive):
             raise DriveFailedError(self._failure)
 
     def abort_operation(self) -> None:
-        if (process := self._process) is not None and process.returncode is None:
-            kill_process_group(process)
+        for process in (self._process, self._writer.process):
+            if process is not None and process.returncode is None:
+                kill_process_group(process)
+
+    def translate_path(self, path: str) -> str:
+        return self._translate_path(path)
+
+    def stat_file(self, path: str, algorithm: str) -> StoredFile | None:
+        return self._writer.stat_file(path, algorithm)
+
+    def upload_file(self, file: TapeFile, path: str, chunks: Iterable[bytes]) -> None:
+        self._writer.run_action(["put", path, str(file.size), file.checksum], chunks)
+
+    def rename_file(self, path: str, new_path: str) -> None:
+        self._writer.run_action(["rename", path, new_path])
+
+    def remove_file(self, path: str) -> None:
+        self._writer.run_action(["remove", path])
 
     def prefetch_files(self, files: Sequence[TapeFile]) -> set[str]:
         with self._record_failure():

@@ -3,7 +3,7 @@
 import pkgutil
 import re
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -11,6 +11,7 @@ import msgspec
 
 from costage.model.config import Section, TapeConfig, convert_section
 from costage.model.errors import CostageError, UsageError
+from costage.model.tape_writes import StoredFile
 
 OptionsT = TypeVar("OptionsT", bound=Section)
 
@@ -50,6 +51,10 @@ class TapeReadError(CostageError):
 
 class FileUnavailableError(CostageError):
     """The file cannot be read at present. This does not count as a failed read."""
+
+
+class WriteRefusedError(CostageError):
+    """The tape system will never accept the file."""
 
 
 class TapeDrive(ABC):
@@ -100,6 +105,29 @@ class TapeDrive(ABC):
     @abstractmethod
     def read_file(self, file: TapeFile, offset: int, write: Callable[[bytes], None]) -> None:
         """Pass the bytes of `file` from `offset` to its end to `write`, in order, or raise `TapeReadError`."""
+
+    # The remaining methods are for writes. Their paths are the tape system's, and they may raise `WriteRefusedError`,
+    # or `FileUnavailableError` for a later attempt.
+
+    def translate_path(self, path: str) -> str:
+        """Return the tape system's path for a catalog path."""
+        return path
+
+    def stat_file(self, path: str, algorithm: str) -> StoredFile | None:
+        """Return None only if `path` certainly does not exist. The checksum is that of the stored bytes."""
+        raise WriteRefusedError(f"the tape backend {self.config.backend} accepts no writes")
+
+    def upload_file(self, file: TapeFile, path: str, chunks: Iterable[bytes]) -> None:
+        """Store the content of `file` under the temporary `path`, and create its directory."""
+        raise NotImplementedError
+
+    def rename_file(self, path: str, new_path: str) -> None:
+        """Do not replace `new_path`, which is in the same directory."""
+        raise NotImplementedError
+
+    def remove_file(self, path: str) -> None:
+        """Remove a temporary file, if it exists."""
+        raise NotImplementedError
 
 
 def parse_options(config: TapeConfig, options_type: type[OptionsT]) -> OptionsT:

@@ -1,12 +1,13 @@
 """A tape backend for systems with the WLCG Tape REST API, such as CTA and dCache."""
 
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from http import HTTPStatus
 from pathlib import Path
 
 from costage.model.config import TapeConfig
 from costage.model.durable import write_file
+from costage.model.tape_writes import StoredFile
 from costage.tape.drive import (
     CORRUPT_FILE_PATTERN,
     MISSING_FILE_PATTERN,
@@ -86,6 +87,21 @@ class RestDrive(TapeDrive):
                 write_file(self._control_file, path.encode())
                 self._control_file = None  # One file for each process suffices.
         self._history.record_delivery(path)
+
+    def translate_path(self, path: str) -> str:
+        return self._options.translate_path(path)
+
+    def stat_file(self, path: str, algorithm: str) -> StoredFile | None:
+        return self._client.stat_file(path, algorithm)
+
+    def upload_file(self, file: TapeFile, path: str, chunks: Iterable[bytes]) -> None:
+        self._client.upload_file(path, file.size, file.checksum, chunks)
+
+    def rename_file(self, path: str, new_path: str) -> None:
+        self._client.call_door("MOVE", path, {"Destination": self._client.build_url(new_path), "Overwrite": "F"})
+
+    def remove_file(self, path: str) -> None:
+        self._client.call_door("DELETE", path, {})
 
     def _is_file_at_fault(self, file: TapeFile, path: str, failure: str) -> bool:
         """Services report their own faults as errors of each file, so a file's error needs confirmation."""

@@ -1,9 +1,12 @@
 """A blocking client of the WLCG Tape REST API v1, and of the WebDAV door that serves the staged files."""
 
+import asyncio
+import base64
+import contextlib
 import re
 import secrets
 import ssl
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated, TypeVar
@@ -12,10 +15,13 @@ from urllib.parse import quote, unquote, urljoin, urlsplit
 import msgspec
 import urllib3
 
+from costage.model.checksums import get_algorithm, get_digest, parse_checksum
 from costage.model.config import Duration
 from costage.model.errors import AuthenticationError, UsageError
+from costage.model.tape_writes import StoredFile
 from costage.protocol.token_discovery import validate_token_syntax
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError
+from costage.tape.rest_upload import put_file
 from costage.tape.staging import LibraryOptions, StagedFile
 
 BodyT = TypeVar("BodyT")
@@ -24,6 +30,8 @@ _FILE_ERROR_STATUSES = (400, 403, 404, 410, 416)
 """The service works and accepts the credentials, but refuses this path or request id."""
 _REQUEST_ERRORS = (urllib3.exceptions.HTTPError, OSError, AuthenticationError, ValueError)
 """An invalid `Location` raises `ValueError`."""
+_DIGEST_NAMES = {"adler32": "adler32", "md5": "md5", "sha256": "sha-256"}
+_TAPE_LOCALITIES = ("TAPE", "DISK_AND_TAPE")
 
 
 class SizeMismatchError(FileUnavailableError):
@@ -185,9 +193,59 @@ class TapeRestClient:
         """This also cancels the request's unfinished files."""
         self._send_request("DELETE", f"{self._get_endpoint()}/stage/{request_id}", None, _FILE_ERROR_STATUSES)
 
+    def build_url(self, path: str) -> str:
+        return self._options.url.rstrip("/") + quote(path)
+
+    def call_door(self, method: str, path: str, headers: dict[str, str]) -> urllib3.HTTPHeaderDict | None:
+        """Return the response's headers, or None for a missing file. A refused write must not stop the recalls."""
+        url = self.build_url(path)
+        try:
+            response = self._pool.request(method, url, headers=self._load_credentials() | headers)
+        except _REQUEST_ERRORS as error:
+            raise FileUnavailableError(f"{method} {url} failed: {getattr(error, 'reason', None) or error}") from None
+        if response.status >= 300 and (response.status != HTTPStatus.NOT_FOUND or method == "MOVE"):
+            raise FileUnavailableError(_describe_refusal(method, url, response.status, response.data))
+        return None if response.status >= 300 else response.headers
+
+    def stat_file(self, path: str, algorithm: str) -> StoredFile | None:
+        if (headers := self.call_door("HEAD", path, {"Want-Digest": _DIGEST_NAMES[algorithm]})) is None:
+            return None
+        size, digests = headers.get("Content-Length", ""), headers.get("Digest", "")
+        for digest in digests.split(",") if re.fullmatch("[0-9]{1,18}", size) else ():
+            with contextlib.suppress(UsageError):
+                if "=" in digest and get_algorithm(checksum := parse_checksum(digest)) == algorithm:
+                    return StoredFile(int(size), checksum, self._is_on_tape(path, int(size)))
+        raise FileUnavailableError(
+            f"HEAD {self.build_url(path)} returned the length {size[:20]!r} and the digest {digests[:200]!r}: "
+            f"expected those of a file, with {algorithm}"
+        )
+
+    def _is_on_tape(self, path: str, size: int) -> bool:
+        try:
+            info = self.fetch_archive_info(path)
+        except DriveFailedError as error:
+            raise FileUnavailableError(str(error)) from None
+        if size and (info.locality == "LOST" or (info.error and info.locality not in _TAPE_LOCALITIES)):
+            raise FileUnavailableError(
+                f"archiveinfo gives {path} the locality {info.locality}: {(info.error or '')[:300]}"
+            )
+        return info.locality in _TAPE_LOCALITIES
+
+    def upload_file(self, path: str, size: int, checksum: str, chunks: Iterable[bytes]) -> None:
+        url, algorithm, digest = self.build_url(path), get_algorithm(checksum), get_digest(checksum)
+        value = digest.hex() if algorithm == "adler32" else base64.b64encode(digest).decode()
+        headers = {"Content-Length": str(size), "Digest": f"{_DIGEST_NAMES[algorithm]}={value}"}
+        try:
+            headers |= self._load_credentials() | {"Want-Digest": _DIGEST_NAMES[algorithm]}
+        except _REQUEST_ERRORS as error:
+            raise FileUnavailableError(f"PUT {url} failed: {error}") from None
+        status, body = asyncio.run(put_file(url, headers, chunks, self._tls_context, self._options.timeout))
+        if status >= 300:
+            raise FileUnavailableError(_describe_refusal("PUT", url, status, body))
+
     def confirm_size(self, path: str, size: int) -> bool:
         """Return False if the namespace contradicts a download's `size`, or the door serves a random name too."""
-        url = self._options.url.rstrip("/") + quote(path)
+        url = self.build_url(path)
         try:
             headers = self._load_credentials()
             head = self._pool.request("HEAD", url, headers=headers)
@@ -201,7 +259,7 @@ class TapeRestClient:
 
     def iterate_chunks(self, path: str, size: int, offset: int) -> Iterator[bytes]:
         """Download a staged file of `size` bytes from `offset`, or raise `FileUnavailableError`."""
-        url = self._options.url.rstrip("/") + quote(path)
+        url = self.build_url(path)
         try:
             headers = self._load_credentials() | ({"Range": f"bytes={offset}-"} if offset else {})
             with self._pool.request("GET", url, headers=headers, preload_content=False) as response:

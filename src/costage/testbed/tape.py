@@ -27,6 +27,7 @@ _SCHEMA = """
 CREATE TABLE IF NOT EXISTS files (
     path TEXT PRIMARY KEY, size INTEGER, checksum TEXT, cartridge TEXT, position INTEGER,
     function TEXT, stored_name TEXT, corrupt_read_count REAL DEFAULT 0, UNIQUE (cartridge, position));
+CREATE TABLE IF NOT EXISTS write_faults (path TEXT PRIMARY KEY, corrupt_count REAL);
 """
 
 
@@ -153,6 +154,46 @@ class TapeLibrary:
             query = "UPDATE files SET corrupt_read_count = ? WHERE path = ?"
             if not database.execute(query, (read_count, path)).rowcount:
                 raise UsageError(f"{path} is not on tape")
+
+    def corrupt_writes(self, path: str, write_count: float = float("inf")) -> None:
+        """Flip one bit in each of the next `write_count` writes of `path`: by default in all; 0 undoes it."""
+        with self._open_database() as database:
+            database.execute("REPLACE INTO write_faults VALUES (?, ?)", (path, write_count))
+
+    def write_file(self, path: str, temporary_path: str, cartridge: str, chunks: Iterable[bytes]) -> None:
+        """Append a file to `cartridge`. Like a real system, keep what an interrupted write has stored."""
+        hasher, stored_name, size = Hasher(), uuid.uuid4().hex, 0
+        with self._open_database() as database:
+            query = "UPDATE write_faults SET corrupt_count = corrupt_count - 1 WHERE path = ? AND corrupt_count > 0"
+            is_corrupt = database.execute(query, (path,)).rowcount
+            query = "INSERT INTO files SELECT ?, 0, ?, ?3, coalesce(max(position) + 1, 0), '', ?, 0 FROM files"
+            database.execute(
+                f"{query} WHERE cartridge = ?3", (temporary_path, hasher.get_checksum(), cartridge, stored_name)
+            )
+        with (self.directory / "files" / stored_name).open("wb") as target:
+            for chunk in chunks:
+                if is_corrupt and chunk and not size:
+                    chunk = b"%c%b" % (chunk[0] ^ 1, chunk[1:])
+                hasher.update(chunk)
+                size += target.write(chunk)
+        with self._open_database() as database:
+            query = "UPDATE files SET size = ?, checksum = ? WHERE stored_name = ? AND path = ?"
+            database.execute(query, (size, hasher.get_checksum(), stored_name, temporary_path))
+
+    def find_file(self, path: str) -> TapeFile | None:
+        query = "SELECT path, size, checksum, cartridge, position FROM files WHERE path = ?"
+        return next((TapeFile(*row) for row in self._drive_database.execute(query, (path,)).fetchall()), None)
+
+    def rename_file(self, path: str, new_path: str) -> None:
+        with self._open_database() as database:
+            if not database.execute("UPDATE OR IGNORE files SET path = ? WHERE path = ?", (new_path, path)).rowcount:
+                raise FileUnavailableError(f"cannot rename {path}: it is missing, or {new_path} exists")
+
+    def remove_file(self, path: str) -> None:
+        with self._open_database() as database:
+            rows = database.execute("DELETE FROM files WHERE path = ? RETURNING stored_name", (path,)).fetchall()
+        for (stored_name,) in rows:
+            (self.directory / "files" / stored_name).unlink(missing_ok=True)
 
     def set_drive_fault(self, drive: str, fault: DriveFault, active: bool = True) -> None:
         """A failed drive fails every operation and releases its cartridge; a stalled drive blocks."""

@@ -3,16 +3,18 @@
 import fcntl
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from costage.model.config import TapeConfig
+from costage.model.tape_writes import StoredFile
 from costage.tape.drive import CartridgeBusyError, DriveFailedError, TapeDrive, TapeFile
 from costage.testbed.drive_delays import DelayMeter
 from costage.testbed.tape import TapeLibrary
 
 _BUFFER_DURATION = 0.25
 """Within a file, the drive streams at most this far ahead of a slow consumer. An LTO-9 buffer holds 2.5 s."""
+_END_OF_DATA = -1, -1
 _FAULT_POLL_INTERVAL = 0.05
 _IDLE_DISMOUNT_TIME = 5.0
 """The library gives a held cartridge to another drive once its own has been idle for this long."""
@@ -120,3 +122,36 @@ class SimulatedDrive(TapeDrive):
             seek_time = 0.0
         self._sleep_until(ready_time)
         self._head = file.position + 1, 0
+
+    def stat_file(self, path: str, algorithm: str) -> StoredFile | None:
+        self.check_health()
+        file = self._library.find_file(path)
+        return StoredFile(file.size, file.checksum, True, file.cartridge, file.position) if file else None
+
+    def upload_file(self, file: TapeFile, path: str, chunks: Iterable[bytes]) -> None:
+        self.mount_cartridge(cartridge := f"W-{self.name}")
+        fields = {"drive": self.name, "cartridge": cartridge, "path": file.path}
+
+        def stream_chunks() -> Iterator[bytes]:
+            offset, seek_time = 0, (self._head != _END_OF_DATA) * self.config.seek_time
+            self._head, ready_time = None, time.monotonic() + seek_time
+            for chunk in chunks:
+                duration = len(chunk) / self.config.drive_rate
+                ready_time = max(ready_time, time.monotonic() - _BUFFER_DURATION) + duration
+                self._sleep_until(ready_time)
+                yield chunk
+                event = {"offset": offset, "length": len(chunk), "duration": duration, "seek_time": seek_time}
+                self._library.append_event("write", **fields, **event)
+                offset, seek_time = offset + len(chunk), 0.0
+
+        try:
+            self._library.write_file(file.path, path, cartridge, stream_chunks())
+            self._head = _END_OF_DATA
+        finally:
+            self.release_cartridge()
+
+    def rename_file(self, path: str, new_path: str) -> None:
+        self._library.rename_file(path, new_path)
+
+    def remove_file(self, path: str) -> None:
+        self._library.remove_file(path)

@@ -101,7 +101,7 @@ class Broker(Process):
             self._lease_deadline = self.kernel.now + LEASE_DURATION
             self._changes, self._waiters, self._wakeup = [], [], Future()
             self._is_committing, self._needs_core = False, True
-            self._tasks = [Task(self._send_heartbeats()), Task(self._run_core())]
+            self._tasks = [Task(self._send_heartbeats()), Task(self._run_core()), Task(self._publish_files())]
 
     def _end_term(self):
         self._epoch = self.core = None
@@ -135,6 +135,18 @@ class Broker(Process):
         namespace = Namespace(self.cluster.catalog, self._state)
         self.core = BrokerCore(self.cluster.config, self._state, namespace, CONTENT_KEY, self.get_leader_time())
         self._needs_core = False
+
+    async def _publish_files(self):
+        while True:
+            await self.sleep(2.0)
+            with contextlib.suppress(UnavailableError):
+                core = self.core
+                if self.is_leader and (publication := core.write_requests.select_publication(self.get_leader_time())):
+                    segment_id = str(len(self.cluster.segments))
+                    self.cluster.segments[segment_id] = publication.segment
+                    await self.sleep(self.random.uniform(0.01, 1.0))
+                    if self.is_leader and self.core is core:
+                        core.write_requests.publish_files(self.get_leader_time(), publication, segment_id)
 
     async def _run_core(self):
         state = self._state

@@ -7,6 +7,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from costage.model.jobs import JobState
+from costage.model.segments import CatalogSegment
 from costage.model.state import ClusterState
 from costage.protocol.job_api import CancelJob, ListJobs
 from costage.store.catalog import Catalog
@@ -25,6 +26,7 @@ from tests.simulation.simulator.kernel import Kernel, Process
 from tests.simulation.simulator.movers import Mover
 from tests.simulation.simulator.network import Network
 from tests.simulation.simulator.servers import BlockServer
+from tests.simulation.simulator.tape_writes import TapeSystem
 from tests.simulation.simulator.topology import build_server_config, draw_config, draw_files
 from tests.simulation.simulator.workload import Workload
 
@@ -46,6 +48,8 @@ class Cluster:
             if file.size and generator.random() < 0.05
         }
         """By path, how many further tape reads fail."""
+        self.tape = TapeSystem(self)
+        self.segments = {}
         self.max_clock_skew = generator.choice([0.0, 0.0, 1.0, 20.0])
         self.event_counts = Counter()
         self.destroyed_site = None
@@ -79,10 +83,16 @@ class Cluster:
     def handle_commit(self, delta):
         for change in delta.changes:
             self.kernel.trace(f"delta {delta.sequence}:", change)
+        for record in (change for change in delta.changes if isinstance(change, CatalogSegment)):
+            self.catalog.load_segment(record, self.segments[record.segment_id])
+            self.tape.check_publication(self.segments[record.segment_id])
         self.state.apply_delta(delta)
         for agent in self.agents:
             if agent.is_running:
                 agent.call_later(self.kernel.random.uniform(0.001, 0.1), agent.follow_log)
+
+    def get_file(self, file_id):
+        return self.catalog.get_files([file_id])[0]
 
     def find_leader(self):
         return next((broker for broker in self.brokers if broker.is_leader and broker.is_responsive), None)

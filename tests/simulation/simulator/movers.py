@@ -122,6 +122,8 @@ class Mover(Process):
         if isinstance(command, messages.ReadFile):
             return self._handle_event(await self._read_file(command.entry, command.cause))
         self.cartridge, event = None, messages.DriveReady()
+        if isinstance(command, messages.WriteFile) and not self.is_drive_failed:
+            event = messages.WriteEnded(await self.cluster.tape.execute_order(self, command.order))
         if isinstance(command, messages.MountCartridge) and not self.is_drive_failed:
             event = messages.CartridgeBusy(command.cartridge)
             if all(mover.cartridge != command.cartridge for mover in self.cluster.movers):

@@ -2,12 +2,14 @@
 
 import posixpath
 import re
+import shlex
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.storage.task_runs import derive_task_runs, record_removed_results
+from costage.broker.tape.write_table import WriteTable
 from costage.model.errors import (
     AccessDeniedError,
     ConflictError,
@@ -26,7 +28,7 @@ from costage.model.paths import (
     parse_job_output_path,
 )
 from costage.model.patterns import may_select_path
-from costage.model.records import Dataset, DiscardedResult, Output, Upload
+from costage.model.records import Dataset, DiscardedResult, Output, ReplicaState, Upload
 from costage.model.segments import JOB_HISTORY_RETENTION, SegmentKind
 from costage.model.tasks import count_tasks, encode_task_set, subtract_task_set
 from costage.protocol.upload_api import UploadSpec
@@ -74,9 +76,9 @@ def find_first_run(identity: Identity, task_index: int | None, run_index: int, o
 
 
 class OutputNames:
-    def __init__(self, context: BrokerContext, fail_job: Callable[[int, str], None]) -> None:
+    def __init__(self, context: BrokerContext, fail_job: Callable[[int, str], None], writes: WriteTable) -> None:
         """`fail_job` takes the id of a job whose input is about to be removed, and the reason."""
-        self._context, self._fail_job = context, fail_job
+        self._context, self._fail_job, self._writes = context, fail_job, writes
         self.handlers: Handlers = {
             DiscardResult: self._discard_result,
             RemoveOutput: self._remove_output,
@@ -181,7 +183,35 @@ class OutputNames:
             self._context.record_output_deletion(output, f"{identity.user} has replaced it")
             self._context.delete_replicas(output.file_id)
 
+    def release_archived_outputs(self, now: float, user: str, outputs: list[Output], cached_ids: set[int]) -> None:
+        """Remove the names of outputs that are on tape. The replicas of `cached_ids` stay, and become evictable."""
+        context = self._context
+        record_removed_results(context, now, Identity(user), outputs)
+        for output in outputs:
+            context.remove_record(Output, output.path)
+            context.record_output_deletion(output, f"{user} has archived it")
+            if output.file_id not in cached_ids:
+                context.delete_replicas(output.file_id)
+            for replica in context.state.files.list_replicas(output.file_id):
+                if replica.is_durable and replica.state is not ReplicaState.DELETING:
+                    context.apply(replace(replica, is_durable=False))
+        self._record_discards(now, Identity(user), [output.path for output in outputs])
+
+    def require_unarchived(self, outputs: list[Output]) -> None:
+        for output in outputs:
+            if request := self._writes.find_request(output.file_id):
+                command = shlex.join(["costage", "archive", "--cancel", request.source, request.destination])
+                raise ConflictError(f"{output.path} is being archived; to change it, first run: {command}")
+
+    def require_no_reader(self, outputs: list[Output]) -> None:
+        self._require_unawaited(Identity(ADMIN_USER), outputs)
+        self._require_no_job(outputs)
+
     def _require_unused(self, outputs: list[Output]) -> None:
+        self.require_unarchived(outputs)
+        self._require_no_job(outputs)
+
+    def _require_no_job(self, outputs: list[Output]) -> None:
         """A job whose user may no longer read one of `outputs` does not block their owner, and fails instead."""
         state, outputs_by_id, reasons = self._context.state, {each.file_id: each for each in outputs}, {}
         for job_id, status in state.job_statuses.items():

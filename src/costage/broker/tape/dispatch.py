@@ -37,6 +37,7 @@ class RecallDispatcher:
         self._spool_copies = SpoolCopies(context, index, stager.order)
         self._report_times: dict[str, float] = {}
         """By mover, `sent_at` of its latest report."""
+        self._writing_movers: set[str] = set()
         self._process_ids: dict[str, float] = {}
         """By mover, `first_sent_at` of the latest process that has reported a new ledger."""
         self._sealed_ids = list(self._recalls)
@@ -84,6 +85,7 @@ class RecallDispatcher:
             self._report_times[report.mover] = report.sent_at
             tape.deferred_ids[report.mover] = set(report.deferral_messages)
             self._eligibility.handle_report(now, report)
+            (self._writing_movers.add if report.written_path else self._writing_movers.discard)(report.mover)
             if report.drive_error:
                 tape.mounted_cartridges.pop(report.mover, None)
             else:
@@ -176,6 +178,12 @@ class RecallDispatcher:
         free_queues = [
             queue for queue in queues if queue.name not in owners and self._has_eligible_file(now, mover, queue)
         ]
+        if report.written_path:
+            readers = {name for queue in queues for name in queue.list_readers()}
+            idle = drives.keys() - self._writing_movers - readers
+            free_queues = [
+                queue for queue in free_queues if not any(self._has_eligible_file(now, name, queue) for name in idle)
+            ]
         latest_cartridge, assigned_at = self._tape.latest_cartridges.setdefault(
             mover, (report.mounted_cartridge or "", now)
         )

@@ -37,6 +37,7 @@ def _iterate_unfinished_work(cluster):
         if restripe.replica.site != cluster.destroyed_site
     )
     yield from (("unfinished job", status) for status in state.job_statuses.values() if not status.state.is_final)
+    yield from (("unfinished archiving", each) for each in state.tape_requests.values() if not each.state.is_final)
     yield from (("leaked booking", plan) for plan in state.job_plans.values())
     for client in [*cluster.workload.clients, *cluster.reservations.worker_groups.values()]:
         if client.is_running:
@@ -53,7 +54,7 @@ def _iterate_replica_problems(cluster):
     for replica in state.files.iterate_replicas():
         if replica.site == cluster.destroyed_site:
             continue
-        is_named = replica.file_id < len(cluster.files) or replica.file_id in output_ids
+        is_named = replica.file_id in output_ids or cluster.catalog.get_files([replica.file_id])
         if replica.state is ReplicaState.DELETING or not is_named:
             yield "leaked replica", replica
         elif replica.state is ReplicaState.SEALED:

@@ -59,8 +59,11 @@ class DurabilityChecker:
         )
         return is_moved and output.attempt < state.job_statuses[output.job_id].attempt
 
+    def was_moved(self, output):
+        return self.was_moved_aside(output) or self._cluster.catalog.get_files([output.file_id])
+
     def _observe_change(self, old, new):
-        if isinstance(old, Output) and new is None and not self.was_moved_aside(old):
+        if isinstance(old, Output) and new is None and not self.was_moved(old):
             self._removal_counts[old.path] -= 1
             if self._removal_counts[old.path] < 0:
                 raise InvariantError("lost name", f"{old.path} was removed more often than requested")

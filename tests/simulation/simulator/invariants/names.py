@@ -41,7 +41,7 @@ class NameChecker:
         if isinstance(new, Output) and new.checksum not in self._known_checksums:
             self._known_checksums.add(new.checksum)
             self._check_change(new.path, new.checksum)
-        elif isinstance(old, Output) and new is None and not self._cluster.durability.was_moved_aside(old):
+        elif isinstance(old, Output) and new is None and not self._cluster.durability.was_moved(old):
             self._check_change(old.path, None)
 
     def _check_change(self, path, checksum):

@@ -33,13 +33,13 @@ class ReadRecord:
 class ReadChecker:
     def __init__(self, cluster):
         self._cluster = cluster
-        self._files = {file.path: file for file in cluster.files}
+        self.files = {file.path: file for file in cluster.files}
         self._records = []
         cluster.state.observers.append(self._observe_change)
         cluster.controller.call_periodically(0.5, self._check_progress)
 
     def _find_file(self, path):
-        return self._files.get(path) or self._cluster.state.outputs.get(path)
+        return self.files.get(path) or self._cluster.state.outputs.get(path)
 
     def _observe_change(self, old, new):
         if isinstance(old, Output):

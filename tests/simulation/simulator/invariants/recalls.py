@@ -48,18 +48,18 @@ class RecallChecker:
     def _observe_change(self, old, new):
         cluster = self._cluster
         if isinstance(old, FileFailure) and new is None:
-            self._failure_times[cluster.files[old.file_id].content_id].clear()
+            self._failure_times[cluster.get_file(old.file_id).content_id].clear()
         elif isinstance(new, Recall) and old is None:
             if new.is_spooled:
                 cluster.event_counts["eviction to a spool"] += 1
-                self.check_spool_copy(cluster.files[new.file_id])
+                self.check_spool_copy(cluster.get_file(new.file_id))
             if any(replica.state is ReplicaState.SEALED for replica in cluster.state.files.list_replicas(new.file_id)):
                 raise InvariantError("needless recall", f"file {new.file_id} has a sealed replica")
             if cluster.copies.is_scattered(new.file_id, lambda server: server.name not in cluster.copies.once_lost):
                 raise InvariantError("needless recall", f"the damaged replicas of file {new.file_id} have every block")
         elif isinstance(new, Recall) and old.mover not in (None, new.mover) and cluster.copies.may_be_lost(old.mover):
-            self.permit_repeat(cluster.files[new.file_id].content_id)
-            self._failure_times[cluster.files[new.file_id].content_id].clear()
+            self.permit_repeat(cluster.get_file(new.file_id).content_id)
+            self._failure_times[cluster.get_file(new.file_id).content_id].clear()
             self._abandoned_orders.add((old.mover, new.file_id))
         elif isinstance(new, Recall):
             self._abandoned_orders.discard((new.mover, new.file_id))
