@@ -21,6 +21,7 @@ pytestmark = require_programs("fusermount3")
 needs_root = pytest.mark.skipif(not shutil.which("root"), reason="ROOT is not in PATH")
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
+GUIDE = EXAMPLES.parent / "docs/user-guide.md"
 CORRUPT_PATH = "/data/dimuon/events/2.root"
 
 
@@ -62,6 +63,13 @@ def event_directory(testbed, tmp_path_factory):
     return archive_events(testbed, tmp_path_factory.mktemp("dimuon"))
 
 
+def run_guide_recipe(testbed, directory):
+    macro, script = re.search(r"```cpp\n(.*?)```\s*```sh\n(.*?)```", GUIDE.read_text(), re.DOTALL).groups()
+    (directory / "muons.C").write_text(macro)
+    result = testbed.run_command("east", ["sh", "-c", script], cwd=directory, check=True, timeout=200)
+    return testbed.run_function("east", read_outputs, re.search(r"/outputs/demo/\d+", result.stderr)[0])
+
+
 def run_recipe(testbed, title):
     script = re.search(f"## {title}\n.*?```sh\n(.*?)```", (EXAMPLES / "recipes/README.md").read_text(), re.DOTALL)[1]
     result = testbed.run_command("east", ["sh", "-c", script], cwd=EXAMPLES / "recipes", check=True, timeout=200)
@@ -70,8 +78,17 @@ def run_recipe(testbed, title):
 
 @pytest.mark.parametrize("title", ["coffea", pytest.param("ROOT macro", marks=needs_root)])
 def test_recipe_gives_the_histogram_of_the_local_files(testbed, event_directory, title):
-    values = ak.flatten(uproot.concatenate(f"{event_directory}/*.root:Events", "Muon_pt").Muon_pt).to_numpy()
-    counts = sum(uproot.open(file)["pt"].values() for file in run_recipe(testbed, title))
+    check_histograms(run_recipe(testbed, title), f"{event_directory}/*.root")
+
+
+@needs_root
+def test_rdataframe_recipe_of_the_user_guide(testbed, event_directory, tmp_path):
+    check_histograms(run_guide_recipe(testbed, tmp_path), f"{event_directory}/[01].root")
+
+
+def check_histograms(files, pattern):
+    values = ak.flatten(uproot.concatenate(f"{pattern}:Events", "Muon_pt").Muon_pt).to_numpy()
+    counts = sum(uproot.open(file)["pt"].values() for file in files)
     assert counts.tolist() == np.histogram(values, 100, (0, 100))[0].tolist()
 
 

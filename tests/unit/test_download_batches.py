@@ -6,7 +6,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from costage.access.gateway.batches import count_download
+from costage.access.batches import count_download
 from costage.access.gateway.downloads import _open_body
 
 CONTENT = random.Random(0).randbytes(5 << 20)

@@ -32,7 +32,7 @@ def command(prefix: bool, **options: Any) -> int:
 
     DATASET is a directory, a file, a quoted glob or a dataset name. In COMMAND, {files} expands to the worker's share
     as mounted paths, {file_list} to a file that lists them, and {index} to the worker's index. With {file}, COMMAND
-    runs once a file. With --tasks, there is no DATASET.
+    runs once a file. {urls}, {url_list} and {url} give root:// URLs instead. With --tasks, there is no DATASET.
 
     \b
     Example:

@@ -21,5 +21,6 @@ def command(as_json: bool) -> None:
         "scopes": identity.scopes if as_json else " ".join(identity.scopes),
         "config": str(client.session.config_path),
         "status_page": client.session.get_status_page_url(),
+        "xroot_url": f"root://{gateway.address}" if (gateway := client.session.find_nearest_gateway()) else None,
     }
     (print_json if as_json else print_fields)(fields)

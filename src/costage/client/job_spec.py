@@ -25,7 +25,7 @@ DatasetArgument = PathArgument | Iterable[PathArgument]
 
 # Workers get a job token, and the user's own must not be stored in the control state.
 _SECRET_VARIABLES = ("BEARER_TOKEN", "BEARER_TOKEN_FILE")
-_MISSPELLED_PLACEHOLDER = re.compile(r"\{(files?|files?.?list|index)\}", re.IGNORECASE)
+_MISSPELLED_PLACEHOLDER = re.compile(r"\{((file|url)s?(.?list)?|index)\}", re.IGNORECASE)
 _MAX_FIRST_LINE_LENGTH = 256
 
 _NumberT = TypeVar("_NumberT", int, float)
@@ -272,7 +272,8 @@ def _check_command(command: Sequence[PathArgument], directory: str, environment:
             raise UsageError(f"the argument {argument[:80]!r} contains a null character")
         if _MISSPELLED_PLACEHOLDER.fullmatch(argument) and not PLACEHOLDER.fullmatch(argument):
             raise UsageError(
-                f"unknown placeholder {argument}: expected {{files}}, {{file}}, {{file_list}} or {{index}}"
+                f"unknown placeholder {argument}: expected {{files}}, {{file}}, {{file_list}}, "
+                "{urls}, {url}, {url_list} or {index}"
             )
     for option, argument in itertools.pairwise(arguments):
         if option == "-c" and list_placeholders([argument]):
@@ -294,6 +295,7 @@ def _check_command(command: Sequence[PathArgument], directory: str, environment:
             raise UsageError(f"the executable {executable!r} is not in PATH{hint}")
     if needs_mount(arguments) and not (shutil.which("fusermount3") and os.access("/dev/fuse", os.R_OK | os.W_OK)):
         raise UsageError(
-            "{files}, {file} and {file_list} need /dev/fuse and fusermount3: install fuse3, or read $COSTAGE_FILE_LIST"
+            "{files}, {file} and {file_list} need /dev/fuse and fusermount3: install fuse3, "
+            "use {urls}, or read $COSTAGE_FILE_LIST"
         )
     return arguments

@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 
 from costage.client.worker_share import get_run_index, get_task_index, get_worker_id
-from costage.model.config import load_config
+from costage.model.config import ProcessConfig, load_config
 from costage.model.errors import (
     AccessDeniedError,
     AuthenticationError,
@@ -136,6 +136,10 @@ class Session:
 
     def get_status_page_url(self) -> str:
         return f"https://{self._rank_agents(None)[0]}/status"
+
+    def find_nearest_gateway(self) -> ProcessConfig | None:
+        get_distance = functools.partial(self.config.get_distance, self._nearest_site)
+        return min(self.config.gateways, key=lambda gateway: get_distance(gateway.site), default=None)
 
     def get_task_index(self) -> int | None:
         """Return the task of the token's job for which the calling thread acts."""

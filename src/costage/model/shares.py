@@ -4,7 +4,7 @@ import heapq
 import re
 from collections.abc import Sequence
 
-_NAMES = "files|file|file_list|index"
+_NAMES = "files|file|file_list|urls|url|url_list|index"
 # `${file}` is a shell variable, and `{{file}}` stands for the text `{file}`.
 PLACEHOLDER = re.compile(rf"(?<!\$)\{{(?:(?P<escaped>\{{(?:{_NAMES})\}})|(?P<name>{_NAMES}))\}}")
 
@@ -13,9 +13,23 @@ def list_placeholders(command: Sequence[str]) -> list[str]:
     return [name for argument in command for _, name in PLACEHOLDER.findall(argument) if name]
 
 
+def list_placeholder_forms(command: Sequence[str]) -> set[str]:
+    """Return the names of the placeholders, with `files` for `urls`, and so on."""
+    return {name.replace("url", "file") for name in list_placeholders(command)}
+
+
+def count_file_arguments(command: Sequence[str]) -> int:
+    """Return how many arguments expand to one for each file."""
+    return command.count("{files}") + command.count("{urls}")
+
+
+def needs_xroot_server(command: Sequence[str]) -> bool:
+    return any(name.startswith("url") for name in list_placeholders(command))
+
+
 def needs_mount(command: Sequence[str]) -> bool:
     """Return whether `command` has a placeholder that expands to mounted paths."""
-    return any(name != "index" for name in list_placeholders(command))
+    return any(name.startswith("file") for name in list_placeholders(command))
 
 
 def split_workers(worker_count: int, process_count: int) -> list[int]:

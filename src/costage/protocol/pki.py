@@ -1,10 +1,11 @@
 """Creation of the cluster's certificates and keys."""
 
+import contextlib
 import datetime
 import ipaddress
 import re
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from cryptography import x509
@@ -44,9 +45,7 @@ def create_security_directory(directory: str | Path, hosts: Iterable[str]) -> No
         _write_certificate(ca_path, _start_certificate(ca_key, ca_key), ca_key)
     service_certificate = (
         _start_certificate(_ensure_private_key(directory / tls.SERVICE_KEY_FILE), ca_key)
-        .add_extension(
-            x509.SubjectAlternativeName(map(_encode_host, sorted({"localhost", "127.0.0.1", *hosts}))), critical=False
-        )
+        .add_extension(x509.SubjectAlternativeName(_encode_hosts({"localhost", "127.0.0.1", *hosts})), critical=False)
         .add_extension(
             x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]), critical=False
         )
@@ -99,11 +98,13 @@ def _ensure_private_key(path: Path) -> ec.EllipticCurvePrivateKey:
     return load_private_key(path)
 
 
-def _encode_host(host: str) -> x509.GeneralName:
-    try:
-        return x509.IPAddress(ipaddress.ip_address(host))
-    except ValueError:
-        return x509.DNSName(host)
+def _encode_hosts(hosts: Iterable[str]) -> Iterator[x509.GeneralName]:
+    """XRootD's client compares even an IP address only with the DNS names."""
+    for host in sorted(hosts):
+        with contextlib.suppress(ValueError):
+            yield x509.IPAddress(ipaddress.ip_address(host))
+        if ":" not in host:
+            yield x509.DNSName(host)
 
 
 def _start_certificate(key: ec.EllipticCurvePrivateKey, ca_key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:

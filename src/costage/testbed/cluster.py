@@ -22,6 +22,7 @@ from costage.model.config import ClusterConfig, load_config
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.protocol.rpc_base import ReplyT, Request
+from costage.protocol.tls import CA_CERTIFICATE_FILE
 from costage.tape.drive import TapeFile
 from costage.testbed import archiving, cleanup, linux, readiness
 from costage.testbed.configuration import (
@@ -236,6 +237,7 @@ class Testbed:
             "COSTAGE_CONFIG": str(self.config_path),
             "COSTAGE_SITE": site,
             "COSTAGE_TESTBED": str(self.directory),
+            "X509_CERT_FILE": str(self._layout.security / CA_CERTIFICATE_FILE),
             cleanup.MEMBER_VARIABLE: str(self.directory),
         }
 

@@ -26,6 +26,7 @@ from costage.model.config import (
     format_toml,
     load_config,
 )
+from costage.model.durable import write_file
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.testbed.hard_disk import HardDisk
@@ -196,7 +197,7 @@ def save_topology(layout: DirectoryLayout, topology: Topology) -> None:
 def write_tokens(layout: DirectoryLayout, topology: Topology, issue_token: Callable[[Identity], str]) -> None:
     layout.tokens.mkdir(mode=0o700, exist_ok=True)
     for identity in (*(Identity(user.name) for user in topology.users), Identity(ADMIN_USER, is_admin=True)):
-        (layout.tokens / identity.user).write_text(issue_token(identity))
+        write_file(layout.tokens / identity.user, issue_token(identity).encode(), 0o600)  # XRootD requires this mode.
 
 
 def write_configuration(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, account: str) -> ClusterConfig:

@@ -21,6 +21,7 @@ import psutil
 
 from costage.model.config import ProcessConfig, split_address
 from costage.model.errors import UsageError
+from costage.model.processes import list_descendants
 from costage.model.roles import get_roles
 from costage.protocol import pki
 from costage.store.disk_marker import remove_marker
@@ -205,7 +206,8 @@ class ServiceSupervisor:
             if is_paused:
                 raise UsageError(f"cannot pause {name}: it is not running")
             return
-        os.kill(self._pids[name], signal.SIGSTOP if is_paused else signal.SIGCONT)
+        for pid in [self._pids[name], *(list_descendants(self._pids[name]) if self._roles[name] == "gateway" else ())]:
+            os.kill(pid, signal.SIGSTOP if is_paused else signal.SIGCONT)
         if is_paused:
             os.waitid(os.P_PID, self._pids[name], os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         self._states[name] = "paused" if is_paused else "running"

@@ -12,6 +12,7 @@ import signal
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -19,16 +20,17 @@ import msgspec
 from costage.client.counters import COUNTER_DIRECTORY_VARIABLE
 from costage.model.jobs import NOTICE_PERIOD, STARVATION_CODE, Notice, format_notice
 from costage.model.linux import become_subreaper
-from costage.model.shares import needs_mount
+from costage.model.shares import needs_mount, needs_xroot_server
 from costage.protocol import pilot_api as api
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
 from costage.protocol.pilot_api import Share, ShareResult
 from costage.protocol.unfinished_outputs import find_unfinished_output
 from costage.protocol.worker_api import NextFiles, Reservation, RunStart, TaskStart
 from costage.worker.errors import LOSS_CODES, ShareError
+from costage.worker.file_server import EXIT_TIMEOUT, FileServer
 from costage.worker.first_reads import load_first_blocks
 from costage.worker.meter import SupervisorMeter
-from costage.worker.mount import MAX_MOUNT_RATE, UNMOUNT_TIMEOUT, Mount
+from costage.worker.mount import MAX_MOUNT_RATE, Mount
 from costage.worker.pilot.directory import PilotDirectory
 from costage.worker.pilot.link import AgentLink
 from costage.worker.pilot.log_sender import LogSender
@@ -38,6 +40,7 @@ from costage.worker.process_tree import kill_descendants
 from costage.worker.stale_mounts import remove_stale_mounts
 from costage.worker.task_runner import Task, TaskRunner
 from costage.worker.task_tokens import TaskTokens
+from costage.worker.xroot import MAX_XROOT_RATE, XrootServer
 
 _POLL_INTERVAL, _IDLE_POLL_INTERVAL = 0.05, 0.5
 """Between a revocation notice and its SIGTERM; and otherwise, when whatever is urgent wakes the main thread."""
@@ -61,14 +64,14 @@ class WorkerSupervisor:
         self._tokens = TaskTokens(directory)
         self._logs = LogSender(link, directory.get_task_path)
         self._mount_incident_path = directory.path / "mount_incidents"
-        self._mounts: dict[int, Mount] = {}
-        """By worker index."""
+        self._servers: dict[int, list[FileServer]] = {}
+        """By worker index, if the command has a placeholder for its files."""
         self._tasks: dict[int, Share] = {}
         """By worker index, its latest task."""
         self._assigned_workers: queue.SimpleQueue[int] = queue.SimpleQueue()
         self._wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
         """For the main thread. Unlike an event, it has no lock that a signal handler's exception could leave held."""
-        self._has_mounted = threading.Event()
+        self._has_servers = threading.Event()
         self._failure: ShareError | None = None
         """Why further tasks would fail too."""
         self._is_closing = False
@@ -98,7 +101,7 @@ class WorkerSupervisor:
         """Call it once the session has `frame`. It does not block."""
         if self._link.is_stopping:
             self._wakeups.put(None)
-        for command in frame.commands if self._mounts else ():
+        for command in frame.commands if self._servers else ():
             if isinstance(command, api.AssignTask):
                 self._assigned_workers.put(command.worker_index)
 
@@ -111,8 +114,7 @@ class WorkerSupervisor:
             self._meter.start()
             stack.callback(self._meter.close)
             stack.callback(kill_descendants)
-            if needs_mount(self._launch.job.command):
-                self._start_mounts(stack)
+            self._start_servers(stack)
             self._run_threads()
             self._is_closing = True
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
@@ -124,35 +126,53 @@ class WorkerSupervisor:
         """Call it just before the exit, since a save may still be running."""
         self._runner.close()
 
-    def _start_mounts(self, stack: contextlib.ExitStack) -> None:
-        indexes = list(self._thread_counts)
-        group_size = max(int(MAX_MOUNT_RATE / max(self._rate * self._thread_counts[indexes[0]], 1.0)), 1)
-        for start in range(0, len(indexes), group_size):
-            mount = stack.enter_context(
-                contextlib.closing(self._start_mount(group := indexes[start : start + group_size]))
-            )
-            self._mounts |= dict.fromkeys(group, mount)
-            self._meter.watch_mount(group, mount.is_running)
-        threading.Thread(target=self._announce_next_tasks, name="costage-next-tasks", daemon=True).start()
-        cleanup_thread = threading.Thread(target=remove_stale_mounts, daemon=True)
-        cleanup_thread.start()
-        stack.callback(cleanup_thread.join, UNMOUNT_TIMEOUT)  # A short job would otherwise exit first.
+    def _start_servers(self, stack: contextlib.ExitStack) -> None:
+        if needs_mount(self._launch.job.command):
+            self._start_server_group(stack, self._start_mount, MAX_MOUNT_RATE)
+            cleanup_thread = threading.Thread(target=remove_stale_mounts, daemon=True)
+            cleanup_thread.start()
+            stack.callback(cleanup_thread.join, EXIT_TIMEOUT)  # A short job would otherwise exit first.
+        if needs_xroot_server(self._launch.job.command):
+            self._start_server_group(stack, self._start_xroot_server, MAX_XROOT_RATE)
+        if self._servers:
+            threading.Thread(target=self._announce_next_tasks, name="costage-next-tasks", daemon=True).start()
 
-    def _start_mount(self, indexes: list[int]) -> Mount:
-        environment = self._environment | {
-            "COSTAGE_FILE_LIST": os.devnull,
-            "COSTAGE_WORKER_THREADS": str(sum(map(self._thread_counts.__getitem__, indexes))),
-            "COSTAGE_WORKER_INDEX": str(indexes[0]),
-            INCIDENT_FILE_VARIABLE: str(self._mount_incident_path),
-        }
+    def _start_server_group(
+        self, stack: contextlib.ExitStack, start: Callable[[list[int], dict[str, str]], FileServer], max_rate: float
+    ) -> None:
+        """Each process serves as many workers as fit in `max_rate`. The meter watches a worker's first server."""
+        indexes = list(self._thread_counts)
+        group_size = max(int(max_rate / max(self._rate * self._thread_counts[indexes[0]], 1.0)), 1)
+        for group in (indexes[offset : offset + group_size] for offset in range(0, len(indexes), group_size)):
+            environment = self._environment | {
+                "COSTAGE_FILE_LIST": os.devnull,
+                "COSTAGE_WORKER_THREADS": str(sum(map(self._thread_counts.__getitem__, group))),
+                "COSTAGE_WORKER_INDEX": str(group[0]),
+                INCIDENT_FILE_VARIABLE: str(self._mount_incident_path),
+            }
+            server = stack.enter_context(contextlib.closing(start(group, environment)))
+            if group[0] not in self._servers:
+                self._meter.watch_mount(group, server.is_running)
+            for index in group:
+                self._servers.setdefault(index, []).append(server)
+
+    def _start_mount(self, indexes: list[int], environment: dict[str, str]) -> Mount:
         options = ["--has-tasks"]
         for index in indexes:
             options += ["--share", *map(str, (self._workers[index].reaper_id, index, self._thread_counts[index]))]
         return Mount(environment, self._directory.path / f"{indexes[0]}.mount_log", options)
 
+    def _start_xroot_server(self, indexes: list[int], environment: dict[str, str]) -> XrootServer:
+        thread_counts = {index: self._thread_counts[index] for index in indexes}
+        log_path = self._directory.path / f"{indexes[0]}.xroot_log"
+        return XrootServer(environment, log_path, thread_counts, has_heartbeat=indexes[0] not in self._servers)
+
+    def _list_servers(self) -> set[FileServer]:
+        return {server for servers in self._servers.values() for server in servers}
+
     def _log_notice(self, worker_index: int, notice: Notice) -> None:
         """A process that uses the client library logs the notice itself."""
-        if self._mounts and (task := self._tasks.get(worker_index)):
+        if self._servers and (task := self._tasks.get(worker_index)):
             with contextlib.suppress(OSError), self._directory.get_task_path(task.index, "stderr").open("a") as log:
                 print(format_notice(self._environment["COSTAGE_JOB_ID"], notice), file=log)
 
@@ -172,13 +192,13 @@ class WorkerSupervisor:
             thread.start()
         try:
             try:
-                for mount in set(self._mounts.values()):
-                    mount.wait_until_ready(self._raise_if_unable)
+                for server in self._list_servers():
+                    server.wait_until_ready(self._raise_if_unable)
             except ShareError:
                 return
             for index in self._workers:
                 self._meter.finish_share(index)
-            self._has_mounted.set()
+            self._has_servers.set()
             while running_indexes:
                 self._tokens.renew_tokens()
                 with contextlib.suppress(queue.Empty):
@@ -194,10 +214,12 @@ class WorkerSupervisor:
         """Begin the stop if it is due, and raise if no task can start any more. Call it from the main thread."""
         # The agent's command would be late or missing. A mounted read only blocks, so the signal is its notice.
         is_revoked = self._meter.stop_notice and (
-            self._mounts or time.monotonic() > self._meter.stop_notice_at + NOTICE_PERIOD
+            self._servers or time.monotonic() > self._meter.stop_notice_at + NOTICE_PERIOD
         )
         if is_revoked or self._link.is_stopping:
             self._handle_sigterm()
+        if any(isinstance(server, XrootServer) and not server.is_running() for server in self._list_servers()):
+            self._processes.kill_commands()  # Their clients would try to reconnect for half an hour.
         if failure := self._find_failure():
             raise failure.with_traceback(None)
 
@@ -224,11 +246,11 @@ class WorkerSupervisor:
         saves: deque[threading.Thread] = deque()
         # The first task's data loads while the mount starts. The task itself starts only on a mount that works.
         if first_task := self._link.wait_for_task(worker_index):
-            if self._mounts:
+            if self._servers:
                 load_first_blocks(first_task.paths, self._rate)
             with contextlib.suppress(ShareError):
                 self._announce_task(worker_index, first_task)
-        self._has_mounted.wait()
+        self._has_servers.wait()
         while (next_task := self._link.wait_for_task(worker_index)) and not self._find_failure():
             self._tasks[worker_index] = next_task
             if task := self._link.start_task(worker_index):
@@ -296,20 +318,24 @@ class WorkerSupervisor:
             "COSTAGE_WORKER_THREADS": str(task.thread_count),
             INCIDENT_FILE_VARIABLE: str(self._directory.get_task_path(task.index, "incidents")),
         }
-        mount = self._mounts[worker_index].directory if self._mounts else None
+        for server in self._servers.get(worker_index, ()):
+            variables |= server.get_variables(worker_index)
         stdout_path, stderr_path = (self._directory.get_task_path(task.index, stream) for stream in api.STREAMS)
-        return self._runner.create_task(task.index, task.paths, mount, variables, (stdout_path, stderr_path))
+        return self._runner.create_task(task.index, task.paths, variables, (stdout_path, stderr_path))
 
     def _announce_task(self, worker_index: int, task: Share) -> None:
         self._tasks[worker_index] = task
-        if not self._mounts:
+        if not self._servers:
             load_first_blocks(task.paths, self._rate)
             return
         next_task = self._link.find_task_after(worker_index, task)
         output_directory = f"{self._launch.job.output_directory}/{task.index}"
-        self._mounts[worker_index].announce_task(
-            TaskStart(worker_index, task.index, output_directory, task.paths, next_task.paths if next_task else [])
-        )
+        start = TaskStart(worker_index, task.index, output_directory, task.paths, next_task.paths if next_task else [])
+        self._notify_servers(worker_index, start)
+
+    def _notify_servers(self, worker_index: int, message: TaskStart | RunStart | NextFiles) -> None:
+        for server in self._servers.get(worker_index, ()):
+            server.announce_task(message)
 
     def _announce_next_tasks(self) -> None:
         """A worker usually gets its next task a round trip after it has started one."""
@@ -321,22 +347,22 @@ class WorkerSupervisor:
                 and (next_task := self._link.find_task_after(worker_index, task))
             ):
                 with contextlib.suppress(ShareError):
-                    self._mounts[worker_index].announce_task(NextFiles(task.paths[-1], next_task.paths))
+                    self._notify_servers(worker_index, NextFiles(task.paths[-1], next_task.paths))
 
     def _run_command(self, worker_index: int, task_index: int, request: CommandRequest, run_index: int) -> CommandReply:
         self._processes.raise_if_stopping()
         request.environment["BEARER_TOKEN_FILE"] = str(self._tokens.write_token(worker_index, task_index, run_index))
-        if run_index and self._mounts:
-            self._mounts[worker_index].announce_task(RunStart(task_index, run_index))
+        if run_index:
+            self._notify_servers(worker_index, RunStart(task_index, run_index))
         incident_path = self._directory.get_task_path(task_index, "incidents")
         try:
             reply = self._workers[worker_index].run_command(request)
         except ShareError:
             self._check_outcome(incident_path)  # An incident is the cause of a SIGTERM.
             raise
-        if self._mounts:
-            self._check_outcome(incident_path)  # The mount of a stopped job may never answer.
-            self._mounts[worker_index].require_reply()
+        for server in self._servers.get(worker_index, ()):
+            self._check_outcome(incident_path)  # The server of a stopped job may never answer.
+            server.require_reply(worker_index)
         self._check_outcome(incident_path)
         return reply
 
@@ -347,8 +373,8 @@ class WorkerSupervisor:
         if (notice := self._meter.stop_notice) and notice.reason_code == STARVATION_CODE:
             raise ShareError("revoked", notice.reason)
         self._processes.raise_if_stopping()
-        for mount in self._mounts.values():
-            mount.raise_if_exited()
+        for server in self._list_servers():
+            server.raise_if_exited()
 
 
 def _escape_text(text: str) -> str:

@@ -10,6 +10,7 @@ import tempfile
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
+from costage.access.xroot.urls import format_url
 from costage.client.snapshots import format_names
 from costage.model.jobs import Notice, NoticeKind
 from costage.model.paths import SNAPSHOT_KEY_VARIABLE, SNAPSHOT_VARIABLE
@@ -21,6 +22,7 @@ from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
 from costage.worker.process.command import expand_commands
 from costage.worker.process.reaper import DESCENDANT_TIMEOUT, CommandReply, CommandRequest
+from costage.worker.xroot import URL_VARIABLE
 
 CommandRunner = Callable[[CommandRequest, int], CommandReply]
 """Runs the command with a run index. It raises ShareError if a read has failed, whatever the exit status."""
@@ -133,24 +135,26 @@ class TaskRunner:
             self._workspaces = ReturningWorkspaces(job, scratch_directory)
 
     def create_task(
-        self, index: int, paths: list[str], mount: str | None, variables: dict[str, str], log_paths: tuple[Path, Path]
+        self, index: int, paths: list[str], variables: dict[str, str], log_paths: tuple[Path, Path]
     ) -> Task:
         """`variables` add to the job's environment. `log_paths` are those of standard output and standard error."""
         prefix = self._scratch_directory / str(index)
 
         def expand_command(command: Sequence[str]) -> list[list[str]]:
             write_lines(prefix.with_suffix(".files"), paths)
-            mounted_paths, list_path = (
-                [mount + path for path in paths] if mount else [],
-                prefix.with_suffix(".mounted_files"),
-            )
-            if mount:
-                write_lines(list_path, mounted_paths)
-            return expand_commands(command, index, mounted_paths, str(list_path), prefix.with_suffix(".links"))
+            values = {"index": [str(index)]}
+            if mount := variables.get("COSTAGE_MOUNT"):
+                write_lines(
+                    list_path := prefix.with_suffix(".mounted_files"), files := [mount + each for each in paths]
+                )
+                values |= {"files": files, "file_list": [str(list_path)]}
+            if url := variables.get(URL_VARIABLE):
+                write_lines(list_path := prefix.with_suffix(".urls"), urls := [format_url(url, each) for each in paths])
+                values |= {"urls": urls, "url_list": [str(list_path)]}
+            return expand_commands(command, len(paths), values, prefix.with_suffix(".links"))
 
         environment = self._environment | {
             **variables,
-            **({"COSTAGE_MOUNT": mount} if mount else {}),
             "COSTAGE_TASK_INDEX": str(index),
             "COSTAGE_FILE_LIST": str(prefix.with_suffix(".files")),
             "COSTAGE_OUTPUT_DIRECTORY": f"{self._job.output_directory}/{index}",

@@ -11,13 +11,18 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _INET_DIAG_INFO = 4, 20, 2
-_NLMSG_ERROR, _NLMSG_DONE, _NLM_F_REQUEST_DUMP = 2, 3, 0x301
+_NLMSG_ERROR, _NLMSG_DONE, _NLM_F_REQUEST, _NLM_F_REQUEST_DUMP = 2, 3, 1, 0x301
+_ESTABLISHED = 1
 _TCP_DESTROY_GROUPS = 0b101
 _CONNECTED_STATES = 0xFFF & ~(1 << 6 | 1 << 10)
 """All but TIME_WAIT and LISTEN."""
 _HEADER = struct.Struct("IHH8x")
 _ATTRIBUTE_HEADER = struct.Struct("HH")
 _REQUEST = struct.Struct("BBBxI2x2s44x")
+_LOOKUP = struct.Struct("=BB2xI2s2s16s16s4xq")
+"""A request for one socket, by its own port, the remote port, and the two addresses."""
+_OWNER = struct.Struct("=xB62xII")
+"""Of `struct inet_diag_msg`: the state, the user id and the inode."""
 _SOCKET = struct.Struct("=B5x2s16x16s4x8s16xI")
 """Of `struct inet_diag_msg`: the family, the remote port and address, the cookie and the inode."""
 _TCP_INFO = struct.Struct("=52xI56xQ8xQ")
@@ -76,6 +81,21 @@ def iterate_sockets(family: int, remote_port: int) -> Iterator[TcpSocket]:
                         raise OSError(number, os.strerror(number))
                     return
                 yield from _decode_sockets(payload)
+
+
+def find_peer_account(connection: socket.socket) -> int | None:
+    """Return the user id that owns the other end of an IPv4 connection, if that is open in this network namespace."""
+    (host, port), (own_host, own_port) = connection.getpeername(), connection.getsockname()
+    endpoints = port.to_bytes(2), own_port.to_bytes(2), socket.inet_aton(host), socket.inet_aton(own_host)
+    request = _LOOKUP.pack(socket.AF_INET, socket.IPPROTO_TCP, 1 << _ESTABLISHED, *endpoints, -1)
+    with _open_channel() as channel:
+        channel.send(_HEADER.pack(_HEADER.size + len(request), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST) + request)
+        message_type, payload = next(_iterate_records(channel.recv(_BUFFER_SIZE), _HEADER))
+    if message_type != _SOCK_DIAG_BY_FAMILY:
+        return None
+    # The kernel may answer with a listener on that port, and reports the user id 0 for a closed socket.
+    state, user_id, inode = _OWNER.unpack_from(payload)
+    return user_id if state == _ESTABLISHED and inode else None
 
 
 class DestroyedSockets:

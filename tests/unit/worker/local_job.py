@@ -68,7 +68,7 @@ class LocalJob:
     def start_task(self, runner, index, run_count=1, run_command=run_command):
         """Run the task's commands. With `{file}`, they run `run_count` times."""
         paths = [f"/{number}" for number in range(run_count)]
-        task = runner.create_task(index, paths, "/mount", {}, (Path(os.devnull), Path(os.devnull)))
+        task = runner.create_task(index, paths, {"COSTAGE_MOUNT": "/mount"}, (Path(os.devnull), Path(os.devnull)))
         with self._abort_on_error(task):
             task.run(run_command)
         return task

@@ -29,7 +29,8 @@ NAMES = ["run 1.root", "Ångström.root", "a$(touch injected).root", 'it\'s "x" 
 def test_command_reads_each_file(tmp_path, command):
     for name in NAMES:
         (tmp_path / name).write_text(f"{name}\n")
-    commands = expand_commands(command, 0, [str(tmp_path / name) for name in NAMES], "list", tmp_path / "links")
+    values = {"files": [str(tmp_path / name) for name in NAMES], "file_list": ["list"], "index": ["0"]}
+    commands = expand_commands(command, len(NAMES), values, tmp_path / "links")
     outputs = [subprocess.check_output(arguments, cwd=tmp_path, text=True) for arguments in commands]
     assert "".join(outputs).splitlines() == NAMES
     assert "injected" not in os.listdir(tmp_path)

@@ -1,4 +1,4 @@
-"""Makes a change conditional on its HTTP client, which may have given up and saved a later version elsewhere."""
+"""Makes a change conditional on its client, which may have given up and saved a later version elsewhere."""
 
 import asyncio
 import contextlib
@@ -9,13 +9,13 @@ import struct
 import termios
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from aiohttp import HttpVersion11, web
 from aiohttp.typedefs import Handler
 
 from costage.access.gateway.context import CLIENT
-from costage.client.session import current_caller_check, current_revision_check
+from costage.client.session import Session, current_caller_check, current_revision_check
 from costage.model.errors import CostageError, UnavailableError
 from costage.protocol.conditions import Revision
 
@@ -39,8 +39,9 @@ _known_revisions: deque[tuple[float, Revision]] = deque(maxlen=64)
 
 
 class _Caller:
-    def __init__(self, request: web.Request) -> None:
-        self._request = request
+    def __init__(self, transport: asyncio.Transport | None, accepts_interim_replies: bool) -> None:
+        self._transport = transport
+        self._accepts_interim_replies = accepts_interim_replies
         self._loop = asyncio.get_running_loop()
 
     def check_presence(self, is_final: bool) -> None:
@@ -56,14 +57,14 @@ class _Caller:
         return asyncio.run_coroutine_threadsafe(self._confirm_revision(revision, was_superseded), self._loop).result()
 
     def _get_open_socket(self) -> socket.socket:
-        if (transport := self._request.transport) and not transport.is_closing():
+        if (transport := self._transport) and not transport.is_closing():
             # The event loop has not seen the end of the stream if the gateway was paused.
             connection: socket.socket = transport.get_extra_info("socket")
             poller = select.poll()
             poller.register(connection, select.POLLRDHUP)
             if not poller.poll(0):
                 return connection
-        raise CostageError(f"{self._request.path}: the HTTP client closed its connection")
+        raise CostageError("the client closed its connection")
 
     def _get_unacknowledged_size(self) -> int:
         return int(struct.unpack("i", fcntl.ioctl(self._get_open_socket(), termios.TIOCOUTQ, bytes(4)))[0])
@@ -85,14 +86,14 @@ class _Caller:
         return Revision(revision.epoch, max([revision.time - idle_time, *times]))
 
     async def _probe_connection(self) -> None:
-        if self._request.version < HttpVersion11:
+        if not self._accepts_interim_replies:
             return await self._probe_with_keepalive()
-        if self._request.transport and not self._get_unacknowledged_size():
-            self._request.transport.write(_PROBE)
+        if self._transport and not self._get_unacknowledged_size():
+            self._transport.write(_PROBE)
         await self._wait_for_acknowledgement(lambda: not self._get_unacknowledged_size())
 
     async def _probe_with_keepalive(self) -> None:
-        """HTTP/1.0 has no interim replies, so an empty TCP segment asks for the acknowledgement."""
+        """For HTTP/1.0 and `root://`, an empty TCP segment asks for the acknowledgement."""
         started_at = time.monotonic()
         with self._get_open_socket().dup() as connection, contextlib.ExitStack() as stack:
             for level, name in _KEEPALIVE_OPTIONS:
@@ -104,23 +105,31 @@ class _Caller:
         deadline = time.monotonic() + _PROBE_TIMEOUT
         while not is_acknowledged():
             if time.monotonic() > deadline:
-                raise UnavailableError(f"the HTTP client acknowledged no data for {_PROBE_TIMEOUT:g} s")
+                raise UnavailableError(f"the client acknowledged no data for {_PROBE_TIMEOUT:g} s")
             await asyncio.sleep(_POLL_INTERVAL)
 
 
-def require_waiting_client(handler: Handler) -> Handler:
-    """Return a handler whose changes are committed only while the client waits for the reply."""
+@contextlib.contextmanager
+def require_presence(
+    session: Session, transport: asyncio.Transport | None, *, accepts_interim_replies: bool = False
+) -> Iterator[None]:
+    """Commit the block's changes only while the client of `transport` waits for the reply."""
+    caller = _Caller(transport, accepts_interim_replies)
+    token = current_caller_check.set(caller.check_presence)
+    revision_token = current_revision_check.set(caller.confirm_revision)
+    try:
+        yield
+    finally:
+        current_caller_check.reset(token)
+        current_revision_check.reset(revision_token)
+        if revision := session.get_cached_revision():
+            _known_revisions.append((time.monotonic(), revision))
 
+
+def require_waiting_client(handler: Handler) -> Handler:
     async def handle_request(request: web.Request) -> web.StreamResponse:
-        caller = _Caller(request)
-        token = current_caller_check.set(caller.check_presence)
-        revision_token = current_revision_check.set(caller.confirm_revision)
-        try:
+        is_http_1_1 = request.version >= HttpVersion11
+        with require_presence(request[CLIENT].session, request.transport, accepts_interim_replies=is_http_1_1):
             return await handler(request)
-        finally:
-            current_caller_check.reset(token)
-            current_revision_check.reset(revision_token)
-            if revision := request[CLIENT].session.get_cached_revision():
-                _known_revisions.append((time.monotonic(), revision))
 
     return handle_request

@@ -3,8 +3,6 @@
 import asyncio
 import contextvars
 import logging
-import threading
-import weakref
 from collections.abc import Callable
 from typing import TypeVar
 from urllib.parse import unquote
@@ -24,18 +22,6 @@ IDENTITY = web.RequestKey("identity", Identity)
 _ResultT = TypeVar("_ResultT")
 
 _logger = logging.getLogger(__name__)
-
-
-class LockTable:
-    """A lock for each name, which exists while it is referenced. Thread-safe."""
-
-    def __init__(self) -> None:
-        self._table_lock = threading.Lock()
-        self._locks: weakref.WeakValueDictionary[str, threading.Lock] = weakref.WeakValueDictionary()
-
-    def get_lock(self, name: str) -> threading.Lock:
-        with self._table_lock:
-            return self._locks.setdefault(name, threading.Lock())
 
 
 def decode_path(url_path: str) -> str:

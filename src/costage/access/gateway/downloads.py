@@ -14,8 +14,8 @@ from urllib.parse import quote
 
 from aiohttp import web
 
+from costage.access.batches import count_download, get_batch_size, is_sole_download, limit_readers
 from costage.access.entries import get_change_time
-from costage.access.gateway.batches import count_download, get_batch_size, is_sole_download, limit_readers
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.access.gateway.digests import format_digest_headers
 from costage.access.gateway.listings import send_listing

@@ -1,10 +1,11 @@
 """The stage requests of the Tape REST API. Each is a staging job, plus the state of each file on the gateway's disk."""
 
 import contextlib
+import fcntl
 import re
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal
 
@@ -169,12 +170,20 @@ class StageRequestStore:
         self._directory = directory
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
 
-    def load_request(self, request_id: str, identity: Identity) -> StageRequest:
+    def _load_request(self, request_id: str, identity: Identity) -> StageRequest:
         if re.fullmatch("[0-9a-f]{32}", request_id) and (path := self._directory / request_id).exists():
             request = msgspec.json.decode(path.read_bytes(), type=StageRequest)
             if request.user == identity.user:
                 return request
         raise JobNotFoundError(f"{identity.user} has no stage request {request_id[:50]!r}")
+
+    @contextlib.contextmanager
+    def lock_request(self, request_id: str, identity: Identity) -> Iterator[StageRequest]:
+        """Exclude the other threads and processes. Each use renews the lock file, which expires with the request."""
+        self._load_request(request_id, identity)
+        with (self._directory / f"{request_id}.lock").open("w") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            yield self._load_request(request_id, identity)
 
     def save_request(self, request: StageRequest) -> None:
         write_file(self._directory / request.id, msgspec.json.encode(request))

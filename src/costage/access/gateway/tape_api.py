@@ -8,7 +8,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from costage.access.gateway.context import CLIENT, IDENTITY, LockTable, run_query
+from costage.access.gateway.context import CLIENT, IDENTITY, run_query
 from costage.access.gateway.stage_requests import StageRequest, StageRequestStore, fetch_locality, start_request
 from costage.client.client import Client
 from costage.model.errors import AccessDeniedError, PathNotFoundError, UsageError
@@ -79,7 +79,6 @@ class TapeApi:
     def __init__(self, site: str, store: StageRequestStore) -> None:
         self._site = site
         self._store = store
-        self._locks = LockTable()
         self.routes = [
             web.get("/.well-known/wlcg-tape-rest-api", self._describe_endpoint),
             web.post(PREFIX + "/stage{slash:/?}", self._create_request),
@@ -103,8 +102,7 @@ class TapeApi:
 
     async def _update_request(self, request: web.Request, update: Callable[[StageRequest], object]) -> StageRequest:
         def apply_update() -> StageRequest:
-            with self._locks.get_lock(request.match_info["id"]):
-                stage = self._store.load_request(request.match_info["id"], request[IDENTITY])
+            with self._store.lock_request(request.match_info["id"], request[IDENTITY]) as stage:
                 update(stage)
                 (self._store.remove_request if request.method == "DELETE" else self._store.save_request)(stage)
                 return stage

@@ -1,26 +1,23 @@
 """PUT."""
 
 import asyncio
-import shutil
 import tempfile
 from pathlib import Path
 from typing import BinaryIO
 
 from aiohttp import web
 
+from costage.access.callers import check_spool_space
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path
 from costage.access.gateway.digests import format_digest_headers, parse_digest_headers
 from costage.access.gateway.headers import join_header_lines
 from costage.access.gateway.preconditions import fetch_expected_content_id
 from costage.client.write.upload import Uploader
 from costage.model.checksums import Hasher, get_algorithm
-from costage.model.errors import QuotaExceededError, UsageError
+from costage.model.errors import UsageError
 from costage.model.records import Output
-from costage.model.units import format_size
 
 BODY_IDLE_TIMEOUT = 60.0
-SPOOL_RESERVE_SIZE = 2**28
-"""The space that uploads leave free on the gateway's disk."""
 _MIN_SAVE_TIMEOUT = 300.0
 _MIN_SAVE_RATE = 1e6
 
@@ -33,7 +30,7 @@ async def handle_put(spool_directory: Path, request: web.Request) -> web.Respons
             raise UsageError(f"{path}: PUT does not support {name}")
     request[IDENTITY].require_write(path)
     expected_checksums = parse_digest_headers(join_header_lines(request))
-    _check_space(spool_directory, path, request.content_length or 0)
+    check_spool_space(spool_directory, path, request.content_length or 0)
     uploader = Uploader(request[CLIENT].session, path, overwrite=True)
     uploader.expected_content_id = await fetch_expected_content_id(request)
     # Only an ETag shows that the body may derive from the version which it replaces.
@@ -50,11 +47,6 @@ async def handle_put(spool_directory: Path, request: web.Request) -> web.Respons
     return web.Response(status=201, headers=format_digest_headers(output.checksum))
 
 
-def _check_space(spool_directory: Path, path: str, size: int) -> None:
-    if size > (free_size := max(0, shutil.disk_usage(spool_directory).free - SPOOL_RESERVE_SIZE)):
-        raise QuotaExceededError(f"{path}: the body exceeds the gateway's free spool space of {format_size(free_size)}")
-
-
 async def _receive_body(request: web.Request, spool_directory: Path, expected_checksums: set[str]) -> BinaryIO:
     """Return a file with the whole body. aiohttp raises if the connection ends early."""
     path = get_path(request)
@@ -62,7 +54,7 @@ async def _receive_body(request: web.Request, spool_directory: Path, expected_ch
     hashers = {checksum: Hasher(get_algorithm(checksum)) for checksum in expected_checksums}
 
     def append_data(data: bytes) -> None:
-        _check_space(spool_directory, path, len(data))
+        check_spool_space(spool_directory, path, len(data))
         spool.write(data)
         for hasher in hashers.values():
             hasher.update(data)

@@ -11,7 +11,7 @@ from costage.model.config import ClusterConfig
 from costage.model.errors import PathNotFoundError
 from costage.model.jobs import Job
 from costage.model.records import FileInfo
-from costage.model.shares import split_workers
+from costage.model.shares import count_file_arguments, split_workers
 from costage.model.tasks import count_tasks, encode_task_set, split_tasks
 from costage.protocol.job_description import describe_job
 from costage.protocol.pilot_api import Launch, Share
@@ -60,7 +60,7 @@ def build_launch_record(
         job=describe_job(job, attempt.attempt, attempt.retry_id or ""),
         environment=inherited | site_variables | variables,
         grace_period=config.grace_period,
-        max_argument_size=list_size * job.spec.command.count("{files}"),
+        max_argument_size=list_size * count_file_arguments(job.spec.command),
         has_gateways=bool(config.gateways),
     )
     thread_count = max(share.thread_count for share in shares)

@@ -12,7 +12,7 @@ from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobSpec
 from costage.model.paths import OUTPUT_ROOT, is_output_path
 from costage.model.patterns import may_select_path
-from costage.model.shares import PLACEHOLDER, list_placeholders
+from costage.model.shares import PLACEHOLDER, count_file_arguments, list_placeholder_forms
 from costage.model.tasks import split_tasks
 from costage.store.file_columns import FileColumns
 from costage.store.namespace import Namespace
@@ -102,19 +102,19 @@ def summarize_dataset(dataset: tuple[str, ...]) -> tuple[str, ...]:
 
 
 def check_argument_size(namespace: Namespace, job: Job, columns: FileColumns) -> None:
-    """Raise JobRefusedError if the kernel would refuse the `{files}` of a task."""
+    """Raise JobRefusedError if the kernel would refuse the `{files}` or `{urls}` of a task."""
 
     def list_path_sizes(file_ids: Iterable[int]) -> list[int]:
         return [_MIN_MOUNT_PATH_LENGTH + len(file.path.encode()) + 1 for file in namespace.get_files(file_ids).values()]
 
     def find_excess(total_path_size: int, file_count: int) -> tuple[int, int] | None:
-        sizes = [(job.spec.command.count("{files}") * (total_path_size + 8 * file_count), _MAX_COMMAND_LINE_SIZE)]
-        for argument in set(job.spec.command) - {"{files}"}:
-            count = sum(match["name"] == "files" for match in PLACEHOLDER.finditer(argument))
+        sizes = [(count_file_arguments(job.spec.command) * (total_path_size + 8 * file_count), _MAX_COMMAND_LINE_SIZE)]
+        for argument in set(job.spec.command) - {"{files}", "{urls}"}:
+            count = sum(match["name"] in ("files", "urls") for match in PLACEHOLDER.finditer(argument))
             sizes.append((len(argument.encode()) + count * total_path_size, _MAX_ARGUMENT_SIZE))
         return next(((size, limit) for size, limit in sizes if size > limit), None)
 
-    if "files" not in list_placeholders(job.spec.command):
+    if "files" not in list_placeholder_forms(job.spec.command):
         return
     # Loading all paths would dominate a submission's time.
     file_ids = job.file_ids[: job.primary_count]
@@ -126,5 +126,5 @@ def check_argument_size(namespace: Namespace, job: Job, columns: FileColumns) ->
             if excess := find_excess(sum(path_sizes[index] for index in task), len(task)):
                 raise JobRefusedError(
                     f"job refused: {{files}} expands to {excess[0]} bytes for a task of {len(task)} files, above the "
-                    f"system's limit of {excess[1]}: use {{file_list}}, or fewer files for each task"
+                    f"system's limit of {excess[1]}: use {{file_list}}, {{url_list}} or fewer files for each task"
                 )

@@ -13,7 +13,7 @@ from costage.model.errors import JobRefusedError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec, intern_file_ids
 from costage.model.paths import get_job_output_directory
-from costage.model.shares import list_placeholders
+from costage.model.shares import list_placeholder_forms
 from costage.model.tasks import MAX_TASK_COUNT
 from costage.model.units import format_size
 from costage.protocol.job_api import SubmitJob
@@ -56,7 +56,7 @@ def validate_spec(spec: JobSpec) -> None:
         raise UsageError(
             "a job with --tasks reserves no files: omit the dataset, --secondary, --rate and --read-fraction"
         )
-    if spec.task_count and set(list_placeholders(spec.command)) - {"index"}:
+    if spec.task_count and list_placeholder_forms(spec.command) - {"index"}:
         raise UsageError("a job with --tasks has no files: its only placeholder is {index}")
     if not (spec.task_count or spec.dataset):
         raise UsageError("the job has neither a dataset nor --tasks")
@@ -155,7 +155,7 @@ def assign_files(
     default_count = int(min(DEFAULT_WORKER_COUNT, file_count, slot_count, total_rate / (spec.rate or DEFAULT_RATE)))
     worker_count = spec.worker_count or max(default_count, spec.process_count or 1)
     # Such a command does not run for an empty share, and `COSTAGE_WORKER_COUNT` must count the processes that do.
-    needs_files = {"file", "files"} & set(list_placeholders(spec.command))
+    needs_files = {"file", "files"} & list_placeholder_forms(spec.command)
     if needs_files and (spec.process_count or worker_count) > file_count:
         worker_count = file_count
     if spec.files_per_task:

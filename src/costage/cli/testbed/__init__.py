@@ -3,12 +3,14 @@
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from costage.cli._output import format_count, print_json, print_message, print_table
 from costage.cli.testbed import fault
 from costage.cli.testbed._options import add_directory_option, get_testbed
 from costage.model.units import format_size
-from costage.testbed import Testbed, load_topology
+from costage.testbed import Testbed, Topology, load_topology
+from costage.testbed.configuration import DirectoryLayout
 
 
 @click.group("testbed", commands=[fault.command])
@@ -25,9 +27,11 @@ def start_testbed(topology_path: Path | None, unshaped: bool) -> None:
     """Start the cluster, and return when it is ready.
 
     The topology defaults to the one that the directory was last started with, or else to the sites archive, east
-    and west.
+    and west, with a gateway at east.
     """
     topology = load_topology(topology_path) if topology_path else None
+    if not (topology or DirectoryLayout(get_testbed().directory).topology.exists()):
+        topology = Topology(tuple(replace(site, gateway=site.name == "east") for site in Topology().sites))
     testbed = Testbed.start(get_testbed().directory, topology, shaped=not unshaped, detached=True)
     status = testbed.get_status()
     if not status.shaped:

@@ -1,4 +1,4 @@
-"""Expansion of `{files}`, `{file}`, `{file_list}` and `{index}` in a job's command.
+"""Expansion of `{files}`, `{file}`, `{file_list}`, their `root://` forms, and `{index}` in a job's command.
 
 A placeholder that is a word, of the command or of a shell script, gets the file's true path. Inside other text, which
 any language may parse, a path with special characters is replaced by that of a link which has none.
@@ -8,10 +8,10 @@ import hashlib
 import os
 import re
 import shlex
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
-from costage.model.shares import PLACEHOLDER, list_placeholders
+from costage.model.shares import PLACEHOLDER, list_placeholder_forms
 
 _SHELLS = frozenset({"sh", "bash", "dash", "zsh", "ksh"})
 _SPECIAL_CHARACTER = re.compile(r"[^\w@%+=:,./-]")
@@ -20,14 +20,20 @@ _SHELL_TOKEN = re.compile(r"""(?P<unsupported>`|<<|\$'|\bcase\b|\beval\b|\$\{[^}
 
 
 def expand_commands(
-    command: Sequence[str], index: int, files: list[str], file_list: str, link_directory: Path
+    command: Sequence[str], file_count: int, values: Mapping[str, list[str]], link_directory: Path
 ) -> list[list[str]]:
-    """Return the commands that a share runs in turn: one a file with `{file}`, and none if `{files}` is empty."""
-    values = {"index": [str(index)], "files": files, "file_list": [file_list]}
-    placeholders = list_placeholders(command)
-    if "file" in placeholders:
-        return [list(_expand_command(command, values | {"file": [file]}, link_directory)) for file in files]
-    return [list(_expand_command(command, values, link_directory))] if files or "files" not in placeholders else []
+    """Return the commands that a share runs in turn: one a file with `{file}`, and none if `{files}` is empty.
+
+    `values` has the words of each placeholder in `command` but `{file}` and `{url}`, which follow from the plurals.
+    """
+
+    def expand_run(index: int) -> list[str]:
+        words = {name: values.get(f"{name}s", [])[index : index + 1] for name in ("file", "url")}
+        return list(_expand_command(command, {**values, **words}, link_directory))
+
+    forms = list_placeholder_forms(command)
+    run_count = file_count if "file" in forms else int(bool(file_count) or "files" not in forms)
+    return list(map(expand_run, range(run_count)))
 
 
 def _expand_command(command: Sequence[str], values: dict[str, list[str]], link_directory: Path) -> Iterator[str]:
@@ -48,9 +54,9 @@ def _expand_text(text: str, values: dict[str, list[str]], link_directory: Path, 
                 return shlex.join(paths)
             quote = suffix[:1]
             is_quoted_word = quote in ("'", '"') and prefix.endswith(quote) and _ends_outside_quotes(prefix[:-1])
-            if is_quoted_word and match["name"] != "files":
+            if is_quoted_word and match["name"] not in ("files", "urls"):
                 return f"{quote}{shlex.join(paths)}{quote}"
-        elif match["name"] != "files" and not suffix and _OPTION_PREFIX.fullmatch(prefix):
+        elif match["name"] not in ("files", "urls") and not suffix and _OPTION_PREFIX.fullmatch(prefix):
             return paths[0]
         return " ".join(_create_plain_path(path, link_directory) for path in paths)
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import socket
 import stat
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
@@ -15,6 +16,8 @@ from costage.model.processes import (
     read_stat_fields,
 )
 from costage.worker.mount import MOUNT_PREFIX
+from costage.worker.tcp_sockets import iterate_sockets
+from costage.worker.xroot import URL_VARIABLE
 
 _FileId = tuple[int, int]
 """A device and an inode number."""
@@ -60,8 +63,17 @@ def _iterate_open_files(process_id: int) -> Iterator[_OpenFile]:
             yield _OpenFile(os.fsdecode(fields[5]), fields[1][1::2] == b"ws", file_id)
 
 
+def _has_xroot_connection(process_id: int, url: str) -> bool:
+    thread_id, port = _find_live_thread(process_id), int(url.rpartition(":")[2])
+    targets = {read_process_link(thread_id, f"fd/{number}") for number in list_process_directory(thread_id, "fd")}
+    families = socket.AF_INET, socket.AF_INET6
+    return any(f"socket:[{each.inode}]" in targets for family in families for each in iterate_sockets(family, port))
+
+
 def uses_storage(process_id: int, environment: dict[str, str]) -> bool:
-    """Return whether the process has a file open on the job's mount, or has read through the client library."""
+    """Return whether the process has a file open on the job's mount, or has read through another interface."""
+    if (url := environment.get(URL_VARIABLE)) and _has_xroot_connection(process_id, url):
+        return True
     markers = f"/{MOUNT_PREFIX}", environment.get(COUNTER_DIRECTORY_VARIABLE, "\0")
     paths = (file.path for file in _iterate_open_files(process_id))
     return waits_for_mount(process_id) or any(marker in path for path in paths for marker in markers)

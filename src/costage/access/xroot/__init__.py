@@ -1,0 +1,1 @@
+"""A data server for the xroot protocol, version 5.0."""
