@@ -59,7 +59,7 @@ def _serve_requests(device: int, should_poll: bool) -> None:
         elif opcode == Opcode.LOOKUP:
             reply = abi.ENTRY_OUT.pack(2, _VALID_TIME, _VALID_TIME, 0) + _encode_attributes(2)
         elif opcode == Opcode.GETATTR:
-            reply = abi.ATTR_OUT.pack(_VALID_TIME) + _encode_attributes(node_id)
+            reply = abi.ATTR_OUT.pack(_VALID_TIME, 0) + _encode_attributes(node_id)
         elif opcode == Opcode.OPEN:
             is_direct = bool(abi.OPEN_IN.unpack_from(buffer, abi.IN_HEADER.size)[0] & os.O_DIRECT)
             reply = abi.OPEN_OUT.pack(0, abi.FOPEN_KEEP_CACHE | abi.FOPEN_NOFLUSH | abi.FOPEN_DIRECT_IO * is_direct)

@@ -52,9 +52,9 @@ from costage.model.errors import (
     PathNotFoundError,
     UsageError,
 )
-from costage.model.paths import URL_PREFIX, is_job_directory, is_output_path, is_within, normalize_path
+from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, is_job_directory, is_output_path, is_within, normalize_path
 from costage.model.patterns import may_select_path
-from costage.protocol.user_api import Entry, ListDirectory
+from costage.protocol.user_api import MAX_LISTED_LEVEL_COUNT, Entry, ListDirectory, ListLevels
 
 MAX_TRACKED_FILE_COUNT = 100_000
 
@@ -66,6 +66,8 @@ _Bounds = int | list[int | None] | None
 class _GlobSearch(NamedTuple):
     pattern: str
     entries: dict[str, Entry]
+    unused_listings: dict[str, list[Entry]]
+    """By directory, what the listing of an ancestor has fetched."""
 
     def may_match_below(self, directory: str) -> bool:
         names, components = directory.split("/"), self.pattern.split("/")
@@ -75,14 +77,30 @@ class _GlobSearch(NamedTuple):
             return False
         return all(map(fnmatch.fnmatchcase, names, components))
 
-    def build_request(self, directory: str) -> ListDirectory:
+    def _build_request(self, directory: str) -> ListDirectory:
         """Return a listing of `directory` that may omit the entries which neither match nor lead to a match."""
         components, depth = self.pattern.split("/"), directory.rstrip("/").count("/") + 1
-        is_fixed = "**" not in components[:depth] and depth < len(components)
-        name_prefix = re.split(r"[*?\[]", components[depth])[0] if is_fixed else ""
+        fixed_components = list(itertools.takewhile("**".__ne__, components))[depth : depth + MAX_LISTED_LEVEL_COUNT]
+        name_prefix, *child_prefixes = [re.split(r"[*?\[]", each)[0] for each in fixed_components] or [""]
+        # A job has a directory for each task. The archive has few, in which the catalog filters the files.
+        if child_prefixes and directory.startswith(f"{OUTPUT_ROOT}/"):
+            return ListLevels(directory, name_prefix=name_prefix, child_prefixes=tuple(child_prefixes))
         return ListDirectory(
             directory, name_prefix=name_prefix, file_pattern=components[-1] * bool(components[-1].strip("*"))
         )
+
+    def list_directory(self, client: Client, directory: str) -> list[Entry]:
+        if directory not in self.unused_listings:
+            request = self._build_request(directory)
+            level_count = len(request.child_prefixes) if isinstance(request, ListLevels) else 0
+            listings: dict[str, list[Entry]] = {directory: []}
+            for entry in client.fetch_entries(request):
+                self.entries[entry.path] = entry
+                listings.setdefault(max(posixpath.dirname(entry.path), directory, key=len), []).append(entry)
+                if entry.is_directory and entry.path.count("/") <= directory.count("/") + level_count and level_count:
+                    listings[entry.path] = []
+            self.unused_listings.update(listings)
+        return self.unused_listings.pop(directory)
 
 
 def _convert_entry(entry: Entry) -> dict[str, Any]:
@@ -256,8 +274,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """Refuse the directory of an unfinished job, unless this is a step of a glob's `search`."""
         path = self._strip_protocol(path)
         if search:
-            entries = list(self._client.fetch_entries(search.build_request(path)))
-            search.entries.update((entry.path, entry) for entry in entries)
+            entries = search.list_directory(self._client, path)
         else:
             entries = list(self._client.list_directory(path))
             self._client.check_selection(path, entries)
@@ -365,7 +382,7 @@ class CostageFileSystem(AbstractFileSystem):  # type: ignore[misc]
         `listed_entries` receives the entries that the search has fetched.
         """
         prefix, pattern = _escape_existing_prefix(self, self._strip_protocol(path))
-        search = _GlobSearch(pattern, {} if listed_entries is None else listed_entries)
+        search = _GlobSearch(pattern, {} if listed_entries is None else listed_entries, {})
         matches = super().glob(search.pattern + "/" * path.endswith("/"), maxdepth, search=search, **options)
         results = [(each, each.partial_result) for each in search.entries.values() if each.partial_result]
         # fsspec also searches directories that cannot match.

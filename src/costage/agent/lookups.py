@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import posixpath
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -42,6 +43,7 @@ from costage.protocol.upload_api import CheckOutputName
 from costage.protocol.user_api import (
     MAX_LOCATE_PATH_COUNT,
     Entry,
+    GetArchiveVersion,
     ListDirectory,
     Listing,
     ListUnfinishedResults,
@@ -61,6 +63,9 @@ from costage.store.read_leases.scopes import ARCHIVE_SCOPE
 PEER_TIMEOUT = 1.5
 """For etcd and the broker; below the time after which a client turns to another agent."""
 _NAME_CHECK_TIMEOUT = 1.0
+_MAX_PAGE_TIME = 0.3
+_ITERATIONS_PER_SLICE = 10
+"""Of the event loop, between two slices of listings. Another request takes several for each message."""
 
 _Result = TypeVar("_Result")
 
@@ -89,6 +94,7 @@ class LookupService:
         self._get_observed_rates = get_observed_rates
         self._servers = ServerIndex(self._state)
         self._wakeups = Wakeups()
+        self._slice_lock = asyncio.Lock()
         self._layout_digests: dict[int, int] = {}
         self._state.observers.append(self._observe_change)
 
@@ -186,19 +192,29 @@ class LookupService:
         identity.require_stat(path)
         if path == f"{OUTPUT_ROOT}/{identity.user}" and not self._namespace.is_directory(path):
             return Listing([], has_more=False)
+        is_visible = path != "/" and identity.can_stat(f"{path}/\x01")
+        entries, deadline = list[Entry](), time.monotonic() + _MAX_PAGE_TIME
+        version = "" if is_output_path(path) else self._namespace.get_archive_version()
+        listing = self._namespace.list_directory(request, is_slice=True)
         while True:
-            listing = self._namespace.list_directory(request)
-            entries = [entry for entry in listing.entries if identity.can_stat(entry.path)]
-            searched_path = (
-                listing.searched_path
-                if listing.searched_path and identity.can_stat(listing.searched_path.removesuffix("/"))
-                else ""
+            entries += (
+                listing.entries if is_visible else [each for each in listing.entries if identity.can_stat(each.path)]
             )
             # The client continues after a path that it may see.
-            if entries or searched_path or not listing.has_more:
-                return Listing(entries, listing.has_more, searched_path)
-            request = replace(request, start_after=listing.cursor)
-            await asyncio.sleep(0)
+            cursor = listing.searched_path if identity.can_stat(listing.searched_path.removesuffix("/") or "/") else ""
+            is_full = len(entries) == request.limit or ((entries or cursor) and time.monotonic() > deadline)
+            if is_full or not listing.has_more:
+                return Listing(entries, listing.has_more, cursor, version)
+            rest = replace(request, start_after=listing.cursor, limit=request.limit - len(entries))
+            async with self._slice_lock:
+                for _ in range(_ITERATIONS_PER_SLICE):
+                    await asyncio.sleep(0)
+                if not self._namespace.is_directory(path):
+                    return Listing(entries, has_more=False)
+                listing = self._namespace.list_directory(rest, is_slice=True)
+
+    async def get_archive_version(self, identity: Identity, request: GetArchiveVersion) -> str:
+        return await self._look_up([ARCHIVE_SCOPE], self._namespace.get_archive_version, lambda _: True)
 
     async def locate_files(self, identity: Identity, request: LocateFiles) -> Locations:
         deadline = compute_poll_deadline(request.wait_seconds)

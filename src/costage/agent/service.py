@@ -120,6 +120,8 @@ class AgentService:
             GetSiteTelemetry: self._meter.get_telemetry,
             user_api.StatPath: lookups.stat_path,
             user_api.ListDirectory: lookups.list_directory,
+            user_api.ListLevels: lookups.list_directory,
+            user_api.GetArchiveVersion: lookups.get_archive_version,
             user_api.ListUnfinishedResults: lookups.list_unfinished_results,
             user_api.LocateFiles: lookups.locate_files,
             user_api.RenewLeases: self._leases.renew_leases,

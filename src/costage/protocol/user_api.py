@@ -1,5 +1,7 @@
 """Requests about files and outputs. An agent answers each `Request`, and forwards each `BrokerRequest`."""
 
+from typing import Annotated
+
 import msgspec
 
 from costage.model.errors import ConflictError
@@ -11,6 +13,7 @@ from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
 MAX_LISTING_ENTRY_COUNT = 10_000
+MAX_LISTED_LEVEL_COUNT = 16
 MAX_LEASE_COUNT = 16_384
 LEASE_RENEWAL_INTERVAL = 2.0
 ABSENT_CONTENT_ID = -1
@@ -89,6 +92,8 @@ class Listing(msgspec.Struct, frozen=True):
     has_more: bool
     searched_path: str = ""
     """If set, the next page starts after this path instead of the last entry. A directory ends with "/"."""
+    archive_version: str = ""
+    """For a directory of the archive: see `GetArchiveVersion`."""
 
     @property
     def cursor(self) -> str:
@@ -106,6 +111,17 @@ class ListDirectory(Request[Listing], frozen=True):
     """Omit the entries whose name does not start with this."""
     file_pattern: str = ""
     """The agent may omit the files whose name does not match this glob."""
+
+
+class ListLevels(ListDirectory, frozen=True):
+    """Follows each subdirectory by its entries, so that one listing serves a whole glob."""
+
+    child_prefixes: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_LISTED_LEVEL_COUNT)] = ()
+    """The `name_prefix` of each further level."""
+
+
+class GetArchiveVersion(Request[str], frozen=True):
+    """Returns a value that changes whenever an archive file is removed or replaced, or "" during such a change."""
 
 
 class ListUnfinishedResults(Request[list[PartialResult]], frozen=True):

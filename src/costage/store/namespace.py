@@ -34,6 +34,7 @@ from costage.protocol.user_api import (
     Entry,
     ListDirectory,
     Listing,
+    ListLevels,
     PartialResult,
     build_incomplete_error,
     describe_lost_output,
@@ -46,8 +47,12 @@ from costage.store.job_outputs import JobOutputs
 MAX_DATASET_FILE_COUNT = 1_000_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
 """Bounds the time of one dataset's resolution. Only its search of outputs blocks the broker."""
-MAX_SEARCHED_FILE_COUNT = 100_000
-"""Bounds the time for which one page of a listing with a `file_pattern` blocks an agent to about 50 ms."""
+MAX_SEARCHED_FILE_COUNT = 4000
+"""Bounds the time for which one slice of a listing with a `file_pattern` blocks an agent to about 2 ms."""
+_SLICE_ENTRY_COUNT = 272
+"""Likewise for any slice. With the entry that shows whether more follow, it takes three batches."""
+_DIRECTORY_COST = 8
+"""In files: each subdirectory takes a query."""
 MAX_UNFINISHED_RESULT_COUNT = 32
 _UNSUCCESSFUL_STATES = [state for state in JobState if state.is_final and state is not JobState.COMPLETED]
 _MAX_FILE_PATTERN_LENGTH = 256
@@ -107,7 +112,7 @@ def _scan_in_batches(scan: Callable[[str, str, int], list[Row]], start: str, end
         yield from rows
         if len(rows) < limit:
             return
-        start, limit = _get_successor(rows[-1].path), min(limit * 8, _MAX_BATCH_LENGTH)
+        start, limit = _get_successor(rows[-1].path), min(limit * 16, _MAX_BATCH_LENGTH)
 
 
 class Namespace:
@@ -125,6 +130,8 @@ class Namespace:
         self._indexed_segments: object = None
         self._import_times: list[tuple[int, float]] = []
         """The first file id and the time of each of those segments that has archive files."""
+        self._removal_segment_id = ""
+        """Of the latest one that removes archive files."""
         self._stale_kinds: set[SegmentKind] = set()
         self._has_foreign_files = False
         self._removed_ranges: list[range] = []
@@ -309,12 +316,33 @@ class Namespace:
             else:
                 return
 
+    def _scan_levels(self, directory: str, prefixes: Sequence[str], start_after: str) -> Iterator[File | str]:
+        """Like `_scan_children`, but descend for each of `prefixes` after the first. `start_after` is a sort key."""
+        first_path = _get_range(directory)[0]
+        start, end = first_path + prefixes[0], first_path + prefixes[0] + _MAX_CHARACTER
+        if start_after:
+            name, separator, _ = start_after.removeprefix(first_path).partition("/")
+            is_inside = start_after.startswith(start) and name and separator
+            if is_inside and prefixes[1:]:
+                child = first_path + name
+                yield from self._scan_levels(child, prefixes[1:], "" if start_after == f"{child}/" else start_after)
+            start = max(start, _get_position_after(f"{first_path}{name}/" if is_inside else start_after))
+        for each in self._scan_children(directory, start, end):
+            yield each
+            if isinstance(each, str) and prefixes[1:]:
+                yield from self._scan_levels(each, prefixes[1:], "")
+
+    def _index_segments(self) -> None:
+        if self._indexed_segments is not (segments := self.catalog.segments):
+            records = [each for each in segments.values() if each.kind is SegmentKind.FILES]
+            self._import_times = sorted((each.first_file_id, each.created_at) for each in records if each.file_count)
+            removals = ((each.index, each.segment_id) for each in records if range(*each.removed_id_range))
+            _, self._removal_segment_id = max(removals, default=(0, ""))
+            self._indexed_segments = segments
+
     def _find_import_time(self, file_id: int) -> float | None:
         """A replacement gets a new file id, and each import's files have consecutive ones."""
-        if self._indexed_segments is not (segments := self.catalog.segments):
-            records = (each for each in segments.values() if each.kind is SegmentKind.FILES and each.file_count)
-            self._import_times = sorted((each.first_file_id, each.created_at) for each in records)
-            self._indexed_segments = segments
+        self._index_segments()
         index = bisect.bisect_right(self._import_times, (file_id, math.inf))
         return self._import_times[index - 1][1] if index else None
 
@@ -353,11 +381,22 @@ class Namespace:
         self._require_directory(path)
         return self._build_entry(path)
 
-    def list_directory(self, request: ListDirectory) -> Listing:
-        """Return one page of a listing; a file lists as itself. A subdirectory sorts as its name followed by "/"."""
+    def get_archive_version(self) -> str:
+        if self.get_stale_kinds() and (self._removed_ranges or self._has_foreign_files or self.catalog.is_rebuilding):
+            return ""
+        self._index_segments()
+        return f"{self._state.emptied_at} {self._state.recovered_at} {self._removal_segment_id}"
+
+    def list_directory(self, request: ListDirectory, *, is_slice: bool = False) -> Listing:
+        """Return one page of a listing; a file lists as itself. A subdirectory sorts as its name followed by "/".
+
+        With `is_slice`, the page ends after a few milliseconds of work.
+        """
         path = normalize_path(request.path)
         if not 1 <= request.limit <= MAX_LISTING_ENTRY_COUNT:
             raise UsageError(f"invalid limit {request.limit}: expected 1 to {MAX_LISTING_ENTRY_COUNT}")
+        if isinstance(request, ListLevels) and (request.file_pattern or not path.startswith(f"{OUTPUT_ROOT}/")):
+            raise UsageError(f"cannot list several levels of {path}: expected outputs, and no file_pattern")
         if not (entry := self.stat_path(path)).is_directory:
             return Listing([entry], has_more=False)
         start, end = _get_range(path)
@@ -376,12 +415,20 @@ class Namespace:
         children = (
             self._scan_range(start, end) if request.is_recursive else self._scan_children(path, start, end, scan_files)
         )
-        entries = [self._build_entry(child) for child in itertools.islice(children, request.limit + 1)]
+        if isinstance(request, ListLevels):
+            children = self._scan_levels(path, [request.name_prefix, *request.child_prefixes], request.start_after)
+        entries, limit, cost = [], request.limit, 0
+        for child in children:
+            entries.append(self._build_entry(child))
+            if len(entries) > limit:
+                break
+            if is_slice and (cost := cost + (_DIRECTORY_COST if isinstance(child, str) else 1)) >= _SLICE_ENTRY_COUNT:
+                limit = len(entries)
         output_root = self._build_entry(OUTPUT_ROOT)
         if path == "/" and not request.is_recursive and start <= OUTPUT_ROOT + "/" and output_root not in entries:
             bisect.insort(entries, output_root, key=attrgetter("sort_key"))
-        if len(entries) > request.limit:
-            return Listing(entries[: request.limit], has_more=True)
+        if len(entries) > limit:
+            return Listing(entries[:limit], has_more=True)
         return Listing(entries, bool(searched_path), searched_path)
 
     def resolve_dataset(

@@ -71,7 +71,7 @@ BATCH_FORGET_IN = Struct("=8x")
 FORGET_ONE = Struct("=QQ")  # nodeid, nlookup
 ATTRIBUTES = Struct("=6Q7I4xI4x")  # ino, size, blocks, three times, their nanoseconds, mode, nlink, uid, gid, blksize
 ENTRY_OUT = Struct("=Q8xQQI4x")  # nodeid, entry_valid, attr_valid, entry_valid_nsec
-ATTR_OUT = Struct("=Q8x")  # attr_valid
+ATTR_OUT = Struct("=QI4x")  # attr_valid, attr_valid_nsec
 SETATTR_IN = Struct("=I12xQ44xI")  # valid, size, mode
 MKDIR_IN = Struct("=8x")
 RENAME2_IN = Struct("=QI4x")  # newdir, flags

@@ -69,7 +69,10 @@ class DirectoryLocks:
         """Return once no other mount has a lock that conflicts with one of the thread's process or its ancestors."""
         if not (handles := self._handles.copy()):
             return
-        process_ids = [get_process_id(thread_id), *list_ancestors(thread_id)]
+        opener_ids = {opener_id for _, opener_id in handles.values()}
+        process_ids = [thread_id if thread_id in opener_ids else get_process_id(thread_id)]
+        if opener_ids != set(process_ids):
+            process_ids += list_ancestors(thread_id)
         # The descriptor of an opener that has exited may be in any process.
         handles = {
             key: (node, opener_id)

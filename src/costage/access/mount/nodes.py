@@ -7,9 +7,11 @@ import errno
 import itertools
 import math
 import os
+import posixpath
 import stat
 import threading
 import time
+from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -21,11 +23,14 @@ from costage.access.mount import abi
 from costage.access.mount.spool import OutputSpool
 from costage.client.read.file import InputFile
 from costage.client.worker_share import UNKNOWN_CALLER_ID, get_task_index, get_worker_id
-from costage.model.paths import is_output_path, is_within
+from costage.model.paths import is_output_path
 from costage.model.records import Output
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.protocol.user_api import Entry
 
+MAX_FILE_NODE_COUNT = 200_000
+"""About 200 MB. The kernel answers the ESTALE for a discarded node with a new lookup, which a directory cannot have."""
+_OWNER = os.getuid(), os.getgid()
 _ARCHIVE_CACHE_TIME = 3600
 _OUTPUT_DIRECTORY_CACHE_TIME = 1
 _PREFERRED_IO_SIZE = 1 << 12
@@ -36,11 +41,14 @@ _PREFERRED_IO_SIZE = 1 << 12
 class Node:
     id: int
     entry: Entry
+    is_output: bool = False
     task_index: int | None = None
     """None if all tasks share the node."""
     inherited_inode_number: int = 0
     confirmed_at: float = 0.0
     """A monotonic time at which `entry` was the latest one."""
+    archive_version: str = ""
+    """That of the listing from which `entry` came."""
     lookup_count: int = 0
     handle_count: int = 0
     is_unlinked: bool = False
@@ -97,31 +105,36 @@ class Node:
         self.entry = replace(self.entry, **{name: getattr(output, name) for name in fields})
         self.confirmed_at = time.monotonic()
 
-    def get_cache_time(self) -> int:
+    def get_cache_time(self, *, is_name_constant: bool) -> int:
         """Without cached attributes, a path walk sends GETATTR before it takes the kernel's lock on the directory."""
-        return 0 if is_output_path(self.path) else _ARCHIVE_CACHE_TIME
+        if self.is_output or (self.entry.is_directory and not is_name_constant and self.id != abi.ROOT_NODE_ID):
+            return 0
+        return _ARCHIVE_CACHE_TIME
+
+    def get_file_type(self) -> int:
+        return (stat.S_IFDIR if self.entry.is_directory else stat.S_IFREG) >> 12
 
     def get_mode(self) -> int:
         mode = stat.S_IFDIR | 0o555 if self.entry.is_directory else stat.S_IFREG | 0o444
-        return mode | stat.S_IWUSR * is_output_path(self.path) | stat.S_ISVTX * (not self.is_complete)
+        return mode | stat.S_IWUSR * self.is_output | stat.S_ISVTX * (not self.is_complete)
 
     def encode_attributes(self, mode: int | None = None) -> bytes:
         size = self.get_size()
         seconds, nanoseconds = divmod(int(get_modification_time(self.entry) * 1e9), 10**9)
-        times = [seconds] * 3 + [nanoseconds] * 3
-        owner = os.getuid(), os.getgid()
+        times = seconds, seconds, seconds, nanoseconds, nanoseconds, nanoseconds
         return abi.ATTRIBUTES.pack(
-            self.inode_number, size, -(-size // 512), *times, mode or self.get_mode(), 1, *owner, _PREFERRED_IO_SIZE
+            self.inode_number, size, -(-size // 512), *times, mode or self.get_mode(), 1, *_OWNER, _PREFERRED_IO_SIZE
         )
 
-    def encode_entry(self, *, is_name_constant: bool = False) -> bytes:
-        name_time: float = self.get_cache_time() if is_name_constant else 0
-        if is_output_path(self.path):
+    def encode_entry(self, *, is_name_constant: bool = False, listed_name_time: float = 0.0) -> bytes:
+        name_time: float = _ARCHIVE_CACHE_TIME
+        if self.is_output:
             name_time = _OUTPUT_DIRECTORY_CACHE_TIME * (is_name_constant and self.entry.is_directory)
         elif not is_name_constant:
-            name_time = max(0.0, self.confirmed_at + ARCHIVE_LOOKUP_LIFETIME - time.monotonic())
+            name_time = max(listed_name_time, self.confirmed_at + ARCHIVE_LOOKUP_LIFETIME - time.monotonic())
         seconds, nanoseconds = divmod(int(name_time * 1e9), 10**9)
-        return abi.ENTRY_OUT.pack(self.id, seconds, self.get_cache_time(), nanoseconds) + self.encode_attributes()
+        cache_time = self.get_cache_time(is_name_constant=is_name_constant)
+        return abi.ENTRY_OUT.pack(self.id, seconds, cache_time, nanoseconds) + self.encode_attributes()
 
 
 def _get_caller_index() -> int:
@@ -140,6 +153,10 @@ class NodeTable:
         self._nodes_by_path = {(root.task_index, root.path): root}
         self._superseded_nodes: set[Node] = set()
         """Earlier versions that the kernel still knows. They follow the renames and the removal of their path."""
+        self._file_nodes: OrderedDict[Node, None] = OrderedDict()
+        """The least recently used first."""
+        self._opened_nodes: set[Node] = set()
+        """Includes every node with a writer."""
         self._has_unlocked_path = threading.Condition()
         self._locked_paths: set[str] = set()
 
@@ -157,17 +174,26 @@ class NodeTable:
                 self._has_unlocked_path.notify_all()
 
     def get_node(self, node_id: int) -> Node:
-        if node := self._nodes_by_id.get(node_id):
-            return node
+        with self._lock:
+            if node := self._nodes_by_id.get(node_id):
+                self._mark_used(node)
+                return node
         raise OSError(errno.ESTALE, f"unknown node {node_id}")
+
+    def _mark_used(self, node: Node) -> None:
+        if not node.entry.is_directory:
+            self._file_nodes[node] = None
+            self._file_nodes.move_to_end(node)
 
     def find_node(self, path: str) -> Node | None:
         node = self._nodes_by_path.get((_get_caller_index(), path)) if is_output_path(path) else None
         return node or self._nodes_by_path.get((None, path))
 
-    def list_nodes(self, directory: str) -> list[Node]:
-        task_indexes, nodes = (None, _get_caller_index()), list(self._nodes_by_path.values())
-        return [node for node in nodes if node.task_index in task_indexes and is_within(node.path, directory)]
+    def list_unsaved_entries(self, directory: str) -> list[Entry]:
+        with self._lock:
+            self._opened_nodes = {node for node in self._opened_nodes if node.spool}
+            nodes = [node for node in self._opened_nodes if posixpath.dirname(node.path) == directory]
+        return [node.entry for node in nodes if node.is_being_written and self.find_node(node.path) is node]
 
     def list_versions(self, path: str) -> list[Node]:
         """Return the calling task's nodes of `path`, the superseded ones included."""
@@ -178,7 +204,7 @@ class NodeTable:
     def is_current(self, node: Node) -> bool:
         return self._nodes_by_path.get((node.task_index, node.path)) is node and not node.is_outdated
 
-    def record_lookup(self, entry: Entry, fetched_at: float = math.inf) -> Node:
+    def record_lookup(self, entry: Entry, fetched_at: float = math.inf, archive_version: str = "") -> Node:
         """Return the node of `entry`, for a reply that the kernel will count.
 
         `fetched_at` is the monotonic time before `entry` was requested. A late entry never replaces a newer one.
@@ -192,6 +218,9 @@ class NodeTable:
             else:
                 is_late = fetched_at < node.confirmed_at and (entry.saved_at or 0) <= (node.entry.saved_at or 0)
                 node = node if is_late or node.is_being_written else self._add_node(entry)
+            if node.entry is entry:
+                node.archive_version = archive_version
+            self._mark_used(node)
             node.confirmed_at = max(node.confirmed_at, min(fetched_at, time.monotonic()))
             node.lookup_count += 1
             return node
@@ -203,11 +232,21 @@ class NodeTable:
             return node
 
     def _add_node(self, entry: Entry) -> Node:
-        is_shared = entry.is_directory or not is_output_path(entry.path)
-        node = Node(next(self._ids), entry, None if is_shared else _get_caller_index())
+        if len(self._file_nodes) >= MAX_FILE_NODE_COUNT:
+            self._discard_unused_node()
+        is_output = is_output_path(entry.path)
+        node = Node(
+            next(self._ids), entry, is_output, _get_caller_index() if is_output and not entry.is_directory else None
+        )
         self._nodes_by_id[node.id] = node
         self._publish_node(node)
         return node
+
+    def _discard_unused_node(self) -> None:
+        for _ in range(len(self._file_nodes)):
+            if not (node := next(iter(self._file_nodes))).handle_count:
+                return self._discard_node(node)
+            self._file_nodes.move_to_end(node)
 
     def _publish_node(self, node: Node) -> None:
         if previous_node := self._pop_node(node.path):
@@ -226,18 +265,24 @@ class NodeTable:
     def restore_node(self, node: Node) -> None:
         """Let lookups find a node that has got a writer, unless they find another one with writers."""
         with self._lock:
+            self._opened_nodes.add(node)
             if not ((current_node := self.find_node(node.path)) and current_node.has_writers):
                 self._publish_node(node)
 
     def forget_lookups(self, node_id: int, count: int) -> None:
         with self._lock:
-            node = self._nodes_by_id[node_id]
-            node.lookup_count -= count
-            if node.lookup_count <= 0:
-                del self._nodes_by_id[node_id]
-                self._superseded_nodes.discard(node)
-                if self._nodes_by_path.get((node.task_index, node.path)) is node:
-                    del self._nodes_by_path[node.task_index, node.path]
+            if node := self._nodes_by_id.get(node_id):
+                node.lookup_count -= count
+                if node.lookup_count <= 0:
+                    self._discard_node(node)
+
+    def _discard_node(self, node: Node) -> None:
+        del self._nodes_by_id[node.id]
+        self._file_nodes.pop(node, None)
+        self._superseded_nodes.discard(node)
+        self._opened_nodes.discard(node)
+        if self._nodes_by_path.get((node.task_index, node.path)) is node:
+            del self._nodes_by_path[node.task_index, node.path]
 
     def _pop_node(self, path: str) -> Node | None:
         node = self.find_node(path)

@@ -4,13 +4,11 @@ import errno
 import functools
 import mmap
 import os
-import posixpath
 import stat
 import tempfile
 import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 from costage.access.mount import abi
 from costage.access.mount.abi import Feature, Opcode
@@ -18,6 +16,7 @@ from costage.access.mount.cache_policy import CachePolicy
 from costage.access.mount.callers import Callers
 from costage.access.mount.channel import FuseChannel, FuseRequest, Handler, Reply, open_device
 from costage.access.mount.files import OpenFiles
+from costage.access.mount.listings import OpenListings
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.page_cache import PageCache
 from costage.access.mount.reads import FileReads
@@ -30,23 +29,13 @@ from costage.client.read.file import announce_files
 from costage.client.reservation_monitor import get_monitor
 from costage.model.errors import PathNotFoundError
 from costage.model.linux import get_cached_file_identity
-from costage.model.paths import OUTPUT_ROOT, is_output_path, normalize_path
-from costage.model.processes import get_program_name
+from costage.model.paths import OUTPUT_ROOT, normalize_path
 from costage.protocol.rpc_base import GetIdentity
 from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
 
 _MAX_BACKGROUND_REQUEST_COUNT = 1024
 """Page faults are background requests. At the default of 12, a few cold files would block those of all others."""
 _MAX_NAME_LENGTH = 255
-_LISTING_PROGRAMS = ("ls", "du", "tree")
-"""Their whole run is one listing, so its result stays valid for them. Other programs may have learned of a change."""
-
-
-class _Listing(NamedTuple):
-    entries: list[Entry]
-    thread_id: int | None
-    """The thread whose lookups `entries` may answer."""
-    fetched_at: float
 
 
 def serve_mount(
@@ -95,7 +84,7 @@ class _Operations:
         self._nodes = nodes
         self._tree = tree
         self._files = files
-        self._listings: dict[int | None, _Listing] = {}
+        self._listings = OpenListings(nodes, tree)
         self.handlers: dict[int, Handler] = {
             Opcode.INIT: self._negotiate_features,
             Opcode.STATFS: self._describe_space,
@@ -106,7 +95,7 @@ class _Operations:
             Opcode.SETATTR: self._set_attributes,
             Opcode.GETXATTR: self._get_extended_attribute,
             Opcode.OPENDIR: self._open_directory,
-            Opcode.READDIRPLUS: self._read_directory,
+            Opcode.READDIRPLUS: self._listings.read_directory,
             Opcode.RELEASEDIR: self._release_directory,
             Opcode.MKDIR: self._make_directory,
             Opcode.RMDIR: self._remove_directory,
@@ -132,7 +121,7 @@ class _Operations:
     def run_with_directory_leases(self, handler: Handler, request: FuseRequest) -> Reply | None:
         """Wait outside `handler`, whose time counts as the job's wait for data."""
         node = self._nodes.get_node(request.node_id)
-        if node.entry.is_directory and is_output_path(node.path):
+        if node.entry.is_directory and node.is_output:
             self._files.directory_locks.acquire_leases(request.thread_id)
         return handler(request)
 
@@ -161,10 +150,12 @@ class _Operations:
         path, fetched_at = self._get_child_path(request), time.monotonic()
         if request.thread_id == self._page_cache.requester_id and (node := self._nodes.find_node(path)):
             return [self._encode_entry(self._nodes.record_lookup(node.entry, node.confirmed_at))]
+        if node := self._tree.confirm_listed_file(path):
+            return [self._encode_entry(self._nodes.record_lookup(node.entry, node.confirmed_at, node.archive_version))]
         self._files.refresh_appended_node(path)
         try:
             if not (entry := self._files.reopen_stale_path(request.thread_id, path)):
-                entry = self._find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
+                entry = self._listings.find_listed_entry(request.thread_id, path) or self._tree.stat_path(path)
                 if node := self._files.find_locked_node(request.thread_id, entry):
                     return [self._encode_entry(self._nodes.repeat_lookup(node))]
         except PathNotFoundError:
@@ -174,13 +165,6 @@ class _Operations:
 
     def _encode_entry(self, node: Node) -> bytes:
         return node.encode_entry(is_name_constant=self._tree.is_name_constant(node.path))
-
-    def _find_listed_entry(self, thread_id: int, path: str) -> Entry | None:
-        """Answer a thread from the listing that it has open. `ls -l` would otherwise consult etcd for each output."""
-        node = self._nodes.find_node(path)
-        if node and not node.is_outdated and (listing := self._listings.get(node.listing_id)):
-            return node.entry if listing.thread_id == thread_id else None
-        return None
 
     def _forget_node(self, request: FuseRequest) -> None:
         self._nodes.forget_lookups(request.node_id, *abi.UINT64_IN.unpack_from(request.body))
@@ -192,7 +176,10 @@ class _Operations:
     def _get_attributes(self, request: FuseRequest) -> Reply:
         node = self._nodes.get_node(request.node_id)
         mode = self._files.get_visible_mode(request.thread_id, node)
-        return [abi.ATTR_OUT.pack(node.get_cache_time()), node.encode_attributes(mode)]
+        cache_time: float = node.get_cache_time(is_name_constant=self._tree.is_name_constant(node.path))
+        if not (cache_time or node.is_output):
+            cache_time = self._tree.archive_names.wait_for_valid_names(node.id)
+        return [abi.ATTR_OUT.pack(*divmod(int(cache_time * 1e9), 10**9)), node.encode_attributes(mode)]
 
     def _set_attributes(self, request: FuseRequest) -> Reply:
         """Only the size and the sticky bit are stored. The rest is accepted, so that `cp -p` and `tar` succeed."""
@@ -220,32 +207,8 @@ class _Operations:
         self._files.directory_locks.record_open(request.id, node, request.thread_id)
         return [abi.OPEN_OUT.pack(request.id, 0)]
 
-    def _read_directory(self, request: FuseRequest) -> Reply:
-        handle_id, first_index, remaining_size = abi.TRANSFER_IN.unpack_from(request.body)
-        directory = self._nodes.get_node(request.node_id)
-        if first_index == 0 or handle_id not in self._listings:
-            thread_id = request.thread_id if get_program_name(request.thread_id) in _LISTING_PROGRAMS else None
-            fetched_at = time.monotonic()
-            entries = [Entry("."), Entry(".."), *self._tree.list_directory(directory.path)]
-            self._listings[handle_id] = _Listing(entries, thread_id, fetched_at)
-        (entries, _, fetched_at), records = self._listings[handle_id], []
-        for index in range(first_index, len(entries)):
-            name = posixpath.basename(entries[index].path).encode()
-            padded_name = name + bytes(-len(name) % 8)
-            remaining_size -= abi.ENTRY_OUT.size + abi.ATTRIBUTES.size + abi.DIRENT.size + len(padded_name)
-            if remaining_size < 0:
-                break
-            # The kernel counts no lookup for these two names.
-            node = directory
-            if name not in (b".", b".."):
-                node = self._nodes.record_lookup(entries[index], fetched_at)
-                node.listing_id = handle_id
-            header = abi.DIRENT.pack(node.inode_number, index + 1, len(name), stat.S_IFMT(node.get_mode()) >> 12)
-            records.append(self._encode_entry(node) + header + padded_name)
-        return [b"".join(records)]
-
     def _release_directory(self, request: FuseRequest) -> Reply:
-        self._listings.pop(handle_id := abi.UINT64_IN.unpack_from(request.body)[0], None)
+        self._listings.close_listing(handle_id := abi.UINT64_IN.unpack_from(request.body)[0])
         self._files.directory_locks.record_release(handle_id)
         return []
 

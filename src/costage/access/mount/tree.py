@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from typing import TypeVar
 
+from costage.access.mount.archive_names import ArchiveNames
 from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.recall_ahead import RecallPredictor
 from costage.access.mount.spool import OutputSpool
@@ -24,6 +25,8 @@ from costage.protocol.user_api import (
     ABSENT_CONTENT_ID,
     MAX_LOCATE_PATH_COUNT,
     Entry,
+    ListDirectory,
+    Listing,
     LocatedFile,
     LocateFiles,
     RemoveOutput,
@@ -47,6 +50,7 @@ class Tree:
     def __init__(self, client: Client, nodes: NodeTable) -> None:
         self._client = client
         self._nodes = nodes
+        self.archive_names = ArchiveNames(client.session)
         self._local_directories: set[str] = set()
         """The cluster has a directory only while it has a file below it."""
         self._permanent_directories: set[str] = set()
@@ -126,6 +130,7 @@ class Tree:
             return self.fetch_entry(entry.path)  # It records the error for the job.
 
     def resume_confirmations(self) -> None:
+        self.archive_names.discard_confirmation()
         self._next_confirmation_at = 0.0
 
     def is_job_input(self, path: str) -> bool:
@@ -137,16 +142,41 @@ class Tree:
         if result and not (session.allow_incomplete or node.is_being_written) and result.job_id != session.job_id:
             refuse_read(session, node.path, result.build_error(node.path))
 
-    def list_directory(self, path: str) -> list[Entry]:
-        entries = [Entry(directory, is_directory=True) for directory in list(self._local_directories)]
+    def confirm_listed_file(self, path: str) -> Node | None:
+        """Return the node of an archive file if the catalog still has the version of its listing."""
+        node = self._nodes.find_node(path)
+        if not (node and node.archive_version) or node.entry.is_directory or self.is_job_input(path):
+            return None
+        if (confirmed_at := self.archive_names.confirm_version(node.archive_version)) is None:
+            return None
+        node.confirmed_at = max(node.confirmed_at, confirmed_at)
+        return node
+
+    def fetch_page(self, path: str, cursor: str) -> Listing:
+        """Return the entries after the sort key `cursor`. The page's `searched_path` is the next one."""
         # Collected first: an output that is saved meanwhile would be in neither list.
-        nodes = self._nodes.list_nodes(path) if is_output_path(path) else []
-        unsaved_entries = [node.entry for node in nodes if node.is_being_written]
-        with contextlib.suppress(PathNotFoundError):
-            entries += self._client.list_directory(path)
-        self._recall_predictor.record_listing(path, entries)
-        children = {entry.path: entry for entry in entries + unsaved_entries if posixpath.dirname(entry.path) == path}
-        return [self._input_entries.get(entry.path, entry) for entry in children.values()]
+        unsaved_entries = self._nodes.list_unsaved_entries(path)
+        directories = [Entry(each, True) for each in list(self._local_directories) if posixpath.dirname(each) == path]
+        try:
+            page = run_query(self._client.session, ListDirectory(path, start_after=cursor), path, self._client.timeout)
+        except PathNotFoundError:
+            page = Listing([], has_more=False)
+        self._recall_predictor.record_listing(path, page.entries)
+        end = page.cursor if page.has_more else ""
+
+        def select_entries(entries: list[Entry]) -> list[Entry]:
+            return [each for each in entries if cursor < each.sort_key and (not end or each.sort_key <= end)]
+
+        entries = select_entries(directories) + page.entries + select_entries(unsaved_entries)
+        children = {entry.path: entry for entry in entries if entry.path != path}
+        entries = [self._input_entries.get(child_path, entry) for child_path, entry in children.items()]
+        return Listing(entries, page.has_more, end, page.archive_version)
+
+    def _list_directory(self, path: str) -> list[Entry]:
+        pages = [self.fetch_page(path, "")]
+        while pages[-1].has_more:
+            pages.append(self.fetch_page(path, pages[-1].searched_path))
+        return [entry for page in pages for entry in page.entries]
 
     def recall_next_files(self, opened_path: str) -> None:
         if paths := self._recall_predictor.record_open(opened_path):
@@ -180,7 +210,7 @@ class Tree:
         self._nodes.remove_path(path)
 
     def _require_empty(self, path: str) -> None:
-        if self.list_directory(path):
+        if self._list_directory(path):
             raise OSError(errno.ENOTEMPTY, f"{path} is not empty")
 
     def remove_file(self, path: str, expected_content_id: int | None) -> None:
@@ -211,7 +241,7 @@ class Tree:
     def _move_entry(self, entry: Entry, new_path: str, overwrite: bool, expected_target_id: int | None = None) -> None:
         if entry.is_directory:
             self.make_directory(new_path)
-            for child in self.list_directory(entry.path):
+            for child in self._list_directory(entry.path):
                 self._move_entry(child, f"{new_path}/{posixpath.basename(child.path)}", overwrite=False)
             self._local_directories.discard(entry.path)
             self._nodes.move_path(entry.path, new_path)
