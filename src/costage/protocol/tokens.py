@@ -15,6 +15,7 @@ import msgspec
 from costage.model.errors import AuthenticationError, UsageError
 from costage.model.identity import ADMIN_USER, Identity, UserName, derive_user_name
 from costage.protocol import tls
+from costage.protocol.issuer_keys import DiscoveredKeys
 from costage.protocol.pki import load_private_key, load_private_keys
 from costage.protocol.token_discovery import split_task_token
 
@@ -46,10 +47,14 @@ class _IssuerFile(msgspec.Struct, forbid_unknown_fields=True):
     """`security_directory/issuers/NAME.json`: an external issuer that the cluster trusts to name its users."""
 
     issuer: str
-    keys: list[dict[str, Any]]
-    """The `keys` of the issuer's JSON Web Key Set."""
+    keys: list[dict[str, Any]] | None = None
+    """The `keys` of the issuer's JSON Web Key Set. None selects discovery."""
     audience: str = CLUSTER_AUDIENCE
     user_claim: str = "sub"
+
+    def __post_init__(self) -> None:
+        if self.keys is None and not self.issuer.startswith("https://"):
+            raise ValueError(f"discovery needs an https URL as `issuer`, not {self.issuer!r}: list its `keys`")
 
     def load_keys(self) -> list[jwt.PyJWK]:
         return jwt.PyJWKSet(self.keys).keys if self.keys else []
@@ -105,12 +110,19 @@ class TokenVerifier:
         self._cluster_keys = [_convert_key(key.public_key()) for key in private_keys]
         self._issuer_directory = Path(security_directory, tls.ISSUERS_DIRECTORY)
         self._issuer_files: dict[Path, _IssuerFile] = {}
+        self._discovered_keys: dict[str, DiscoveredKeys] = {}
+        self._resolved_files: list[_IssuerFile] = []
+        """With the discovered keys filled in."""
         self._issuers: dict[str, dict[str | None, tuple[_IssuerFile, jwt.PyJWK]]] = {}
         """By issuer and key id."""
         self._decode_cached = functools.lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_token)
         self._load_errors = self._load_issuers()
         if self._load_errors:
             raise UsageError(self._load_errors[0])
+        # Not in a thread: the first token finds the keys, and a gateway forks after this.
+        for discovered_keys in self._discovered_keys.values():
+            discovered_keys.fetch_keys()
+        self._index_keys()
 
     def _load_issuers(self) -> list[str]:
         """Return an error message for each invalid file, whose previous content stays in effect."""
@@ -125,21 +137,43 @@ class TokenVerifier:
                 files[path] = file
             except (OSError, ValueError, msgspec.DecodeError, jwt.PyJWTError) as error:
                 messages.append(f"{path}: {error}")
-        if files != self._issuer_files:
+        self._issuer_files = files
+        names = {file.issuer for file in files.values() if file.keys is None}
+        self._discovered_keys = {name: self._discovered_keys.get(name) or DiscoveredKeys(name) for name in names}
+        return messages
+
+    def _index_keys(self) -> None:
+        files = [
+            msgspec.structs.replace(file, keys=self._discovered_keys[file.issuer].get_keys())
+            if file.keys is None
+            else file
+            for file in self._issuer_files.values()
+        ]
+        if files != self._resolved_files:
             issuers: dict[str, dict[str | None, tuple[_IssuerFile, jwt.PyJWK]]] = {}
-            for file in files.values():
+            for file in files:
                 issuers.setdefault(file.issuer, {}).update({key.key_id: (file, key) for key in file.load_keys()})
             self._issuers = issuers
             # A new cache, so that a removed key stops working.
             self._decode_cached = functools.lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_token)
-            self._issuer_files = files
-        return messages
+            self._resolved_files = files
+
+    def _find_key(self, issuer_name: str, key_id: str) -> tuple[_IssuerFile, jwt.PyJWK]:
+        if key_id not in self._issuers[issuer_name] and (discovered_keys := self._discovered_keys.get(issuer_name)):
+            self._index_keys()
+            if key_id not in self._issuers[issuer_name]:
+                discovered_keys.require_current_keys()
+                self._index_keys()  # A fetch may have ended since the first call.
+        if key_id not in self._issuers[issuer_name]:
+            raise AuthenticationError(f"invalid token: the issuer {issuer_name!r} has no key {key_id!r}")
+        return self._issuers[issuer_name][key_id]
 
     def verify_token(self, token: str) -> Identity:
         if time.monotonic() - self._loaded_at >= ISSUER_RELOAD_INTERVAL:
             logged_errors, self._load_errors = self._load_errors, self._load_issuers()
             for message in set(self._load_errors).difference(logged_errors):
                 _logger.error("keeping the previous keys of the token issuer: %s", message)
+            self._index_keys()
         if len(token) > MAX_TOKEN_LENGTH:
             raise AuthenticationError(f"invalid token: {len(token)} characters exceed the limit of {MAX_TOKEN_LENGTH}")
         try:
@@ -172,9 +206,7 @@ class TokenVerifier:
             payload = self._verify_cluster_signature(token)
             user, privileges = payload["sub"], (*payload["costage"], payload.get("costage_attempt", 0))
         elif issuer_name in self._issuers:
-            if (key_id := jwt.get_unverified_header(token).get("kid", "")) not in self._issuers[issuer_name]:
-                raise AuthenticationError(f"invalid token: the issuer {issuer_name!r} has no key {key_id!r}")
-            issuer, key = self._issuers[issuer_name][key_id]
+            issuer, key = self._find_key(issuer_name, jwt.get_unverified_header(token).get("kid", ""))
             payload = _verify_signature(token, key, ["ES256", "RS256"], issuer.audience)
             user, privileges = derive_user_name(msgspec.convert(payload.get(issuer.user_claim), str)), ()
             if user == ADMIN_USER:
