@@ -88,6 +88,7 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [rebuild-rate](rebuild-rate.md) | What limits a rebuild |
 | [recall-benchmarks](recall-benchmarks.md) | Benchmarks that can detect thrash, the stampede and idle drives |
 | [recovery](recovery.md) | The search for outputs, which the log archive has replaced |
+| [recovery-quorum](recovery-quorum.md) | Witnesses, confirmed copies and excluded servers, in place of two delays |
 | [redundancy](redundancy.md) | Restoring redundancy |
 | [reported-finds](reported-finds.md) | Reported finds that are still open |
 | [restriping](restriping.md) | Draining a server whose rows have no spare |

@@ -57,5 +57,4 @@ A history of 160 s (`--seed 11 --admin-operations control-loss --low-thresholds`
 - A large import delays saves until its segments have reached two sites. Sending them when they are staged would avoid that.
 - If both holders of a site fail, and there is no third site, saves wait for a whole copy.
 - A copy's segments are verified only when they are read. Its log is written anew daily.
-- A dead server at each of two sites stops a replay until the operator removes those of one site from the configuration file. That holds for drained servers too, which the search gave up: one
-  may have been resumed, or have been the last resort, in the very deltas that are missing.
+- [A quorum rule](recovery-quorum.md) has since replaced the wait for one copy, the lag of 15 s, and the wait for dead servers.

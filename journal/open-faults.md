@@ -14,8 +14,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| Old control disks | etcd and every agent return with old disks while all copies of the [log archive](log-archive.md) are down. The broker waits for one, but lookups answer from the old state meanwhile. | |
-| A1 | etcd, the brokers and the agents all return with old disks while the block servers are down. The broker waits, but lookups answer from the old state, so an acknowledged output is reported missing. [Reproduced](promise-check-after-the-log-archive.md#bugs). By the code, the later outputs are still deleted if the only copy of the archive that answers is as old. | |
 | T17-3 | An unclosed, compressed or buffered pyarrow stream is released, other than at the end of an `except` clause or at exit. [Its destructor completes the output](bug-t17-3-destructor-of-an-arrow-stream.md). | `test_unclosed_arrow_stream_is_not_saved_when_its_function_returns` |
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
@@ -31,7 +29,6 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| A2 | A majority of etcd's disks is lost while two sites each have a dead server. The broker waits until an operator removes them from the configuration, although the agents have the state and list those servers as lost. The log archive caused it. Reproduced. | |
 | R19-1 | A new `O_APPEND` file is renamed on the mount while it is open, and another client saves that name. Its close [fails with `EIO`](bug-r19-1-concatenated-replacements.md). The fix of T17-6 caused it. | `test_later_rename_of_an_open_appended_file_replaces_an_earlier_one` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
 | K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |
@@ -53,8 +50,7 @@ None has a test yet.
 
 | Id | Trigger and effect |
 | --- | --- |
-| A3 | `status` reports a job's end after 2 s even if the log archive lacks it. If all control state is then lost, the completed job fails as `restored`, and its outputs need a salvage. |
-| A4 | For one `recall_window` after any recovery, the mover logs every first recall as a repeat with the cause `copies_lost`. Seen in a history. |
+| A4 | For one `recall_window` after the restore of a backup without the log archive, a cluster with several movers logs every first recall as a repeat with the cause `copies_lost`. |
 | K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. [No promise covers these](security-limits.md). |
 | K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, and a forwarded connection has no reservation. See also [speed](#speed). |
 
@@ -74,7 +70,7 @@ Many fixes have a regression test that was never seen to fail, or no second run 
 
 A model reviewed the checks that had been loosened. Each of these can hide a bug:
 
-- The history's checker excuses more during a restore than the log archive permits, and [reports three cases that seem to break no promise](promise-check-after-the-log-archive.md#histories).
+- The history's checker [reports three cases that seem to break no promise](promise-check-after-the-log-archive.md#histories).
 - K62: `measure_reads` repeats the reads that had a failover, up to 80% of them, and counts none of their bytes.
 
 The disk audit's wait for leases (K58) and the changes to the planted defects (K61) are justified.

@@ -8,7 +8,7 @@ changed test, tried each suspicion on the testbed, and recorded histories.
 
 | Trigger and effect | Found by | State |
 | --- | --- | --- |
-| etcd, the brokers and the agents return with old disks while the block servers are down. The broker continued from the old state and overwrote the archive. Audits deleted 4 of 5 acknowledged outputs within 20 s. | Reading, then a testbed script | Fixed: the broker waits for a copy of the archive. Lookups still answer from the old state meanwhile (A1 in [open faults](open-faults.md)). |
+| etcd, the brokers and the agents return with old disks while the block servers are down. The broker continued from the old state and overwrote the archive. Audits deleted 4 of 5 acknowledged outputs within 20 s. | Reading, then a testbed script | Fixed: the broker waits for a copy of the archive. Lookups answered from the old state until [the quorum rule](recovery-quorum.md). |
 | `admin salvage` saved a moved output under its name unconditionally, and overwrote a version that the owner had saved meanwhile. | Reading, then `test_salvage.py` | Fixed: the save expects the version that was read. |
 | A task ended while the disks of etcd and the brokers were lost. Its inline `FinishTask` got `OutcomeUnknownError`, and the job failed. | Reading, then a testbed script | Fixed: it is repeated like any commit. |
 
@@ -22,6 +22,16 @@ The first attempts at the third bug passed. A client that has no revision yet se
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 4101 | 89e82f9e | `--duration 540 --admin-operations control-loss drain --low-thresholds` | 109 | 19,731 | 3,581 | 245 | **10 reports**; no wrong byte and no lost output |
 | 4102 | 65c39fcb | `--duration 420 --disks-per-host 3 --admin-operations restore drain` | 73 | 15,112 | 2,501 | 119 | **2 reports**; no wrong byte and no lost output |
+
+Three later histories, at commit 8bc3ed73, were clean. The causes of the earlier reports had not been removed.
+
+| Seed | Duration | Repeats within the window, each with a cause | Jobs | Violations |
+| --- | --- | --- | --- | --- |
+| 4103 | 540 s | 27 | 187 | 0 |
+| 4104, with `control-loss` and `drain` | 420 s | 24 | 180 | 0 |
+| 4105, with 3 disks a host, files of 60 MB, `restore` and `drain` | 450 s | 38 | 130 | 0 |
+
+Together they had 271 faults, 57,268 reads and 10,128 acknowledged writes.
 
 Seed 4101 lost all control state five times. Its reports:
 
@@ -64,8 +74,8 @@ brokers and the agents were erased too, so that only the archive had the names. 
 | Readers that move between sites: only 5 jobs of seed 4101 read remotely | The simulator and the scheduler's unit tests |
 | HTCondor | `test_htcondor.py`, without load |
 
-`--admin-operations restore` no longer changes a live cluster, but the checker still excuses errors of job commands during it. With `control-loss`
-that excuse lasts until the salvage has reached every server, up to 105 s of a period of 150 s. Reads and saved outputs are checked throughout.
+In all five histories, the checker still excused errors of job commands during a restore, with `control-loss` for up to 105 s of a period of 150 s.
+[It no longer does](recovery-quorum.md#the-history-checker). Reads and saved outputs were checked throughout.
 
 ## Changed tests
 

@@ -14,6 +14,7 @@ from costage.protocol.token_discovery import discover_token
 from costage.protocol.user_api import ListDirectory, StatPath
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
+from tests.control_loss import apply_faults
 from tests.output_load import check_outputs, get_content, get_log_status, save_outputs, wait_for_etcd_member
 
 SITES = ("archive", "east", "west")
@@ -202,11 +203,17 @@ def test_operator_confirms_a_disk_when_a_member_never_returns(testbed):
     wait_for_etcd_member(testbed, "east")
 
 
-def test_output_survives_the_loss_of_one_site_and_the_reversion_of_another(start_testbed):
+@pytest.mark.parametrize("leader_site", ["archive", "east"])
+def test_output_survives_the_loss_of_one_site_and_the_reversion_of_another(start_testbed, leader_site):
+    """The reverted member again names the broker of `leader_site`, which at `east` is cut off and still runs."""
     sites = tuple(Site(name, servers=(Server(),)) for name in ("archive", "east", "west"))
     testbed = start_testbed(Topology(sites=sites, tape=Tape(drives=1)))
     faults, roles, path = testbed.faults, ("etcd", "agent", "broker"), "/outputs/demo/result"
     command = psutil.Process(testbed.get_process("etcd-west").pid).cmdline()
+    standbys = [broker for broker in testbed.config.brokers if broker.site != leader_site]
+    apply_faults(standbys, faults.kill_process)
+    testbed.run_command("west", ["costage", "put", "-", f"{path}.old"], input="0", check=True, timeout=90)
+    apply_faults(standbys, faults.restart_process)
     for role in roles:
         faults.snapshot_disk(f"{role}-west")
     faults.partition_network("east")
@@ -220,5 +227,6 @@ def test_output_survives_the_loss_of_one_site_and_the_reversion_of_another(start
             faults.restart_process("agent-west")
             faults.heal_network()
             assert testbed.run_command("east", ["costage", "cat", path], timeout=90, check=True).stdout == "1"
+            testbed.run_command("east", ["costage", "put", "-", f"{path}.new"], input="2", check=True, timeout=90)
         finally:
             member.kill()

@@ -106,6 +106,9 @@ def test_names_jobs_and_cached_files_come_back_without_a_backup(testbed, tmp_pat
     assert testbed.run_function("east", run_job) == job_id
     testbed.run_function("east", read_archive_files, paths)
     assert count_tape_reads(testbed, paths) == len(paths)
+    testbed.archive_files([ArchiveFile("/data/first-recall", FILE_SIZE)])
+    testbed.run_function("east", read_archive_files, ["/data/first-recall"])
+    assert not any("again, with cause" in path.read_text() for path in testbed.directory.glob("logs/mover*"))
     wait_for_state(testbed, lambda state: not state.recoveries)
 
 
@@ -183,17 +186,49 @@ def test_recovery_awaits_the_servers_that_have_replaced_dead_holders(testbed):
     wait_until(lambda: all(len(list_holders(testbed, site)) == 2 for site in sites), timeout=60)
 
 
-def test_old_control_disks_wait_for_a_copy_of_the_archive(testbed):
+@pytest.mark.parametrize("old_site", ["", "west"])
+def test_old_control_disks_answer_nothing_without_a_quorum_of_the_archive(testbed, old_site):
+    def check_timeouts():
+        for path in (f"/outputs/demo/{name}", archive_path):
+            with pytest.raises(costage.CostageTimeoutError):
+                costage.Client(timeout=2).stat(path)
+
     config, faults = testbed.config, testbed.faults
-    processes = (*config.brokers, *config.etcd, *config.agents)
+    name, archive_path = f"rollback{old_site}/later", f"/data/rollback{old_site}"
+    old_servers = [server for server in config.servers if server.site == old_site]
+    processes = (*config.brokers, *config.etcd, *config.agents, *old_servers)
     apply_faults(processes, faults.snapshot_disk)
-    testbed.run_function("east", write_outputs, {"rollback/later": "1"})
-    apply_faults((*processes, *config.servers), faults.kill_process)
+    testbed.archive_files([ArchiveFile(archive_path, 1)])
+    testbed.run_function("east", write_outputs, {name: "1"})
+    apply_faults({*processes, *config.servers}, faults.kill_process)
     apply_faults(processes, faults.roll_back_disk, faults.restart_process)
     wait_until(lambda: "awaits the block" in run_costage(testbed, "admin", "status", user="admin").stdout, timeout=90)
-    apply_faults(config.servers, faults.restart_process)
+    testbed.run_function("east", check_timeouts)
+    apply_faults(config.etcd, faults.kill_process)
+    apply_faults(config.agents, faults.kill_process, faults.restart_process)
+    testbed.run_function("east", check_timeouts)
+    apply_faults({*config.etcd, *config.servers}.difference(old_servers), faults.restart_process)
     testbed.wait_until_ready()
-    testbed.run_function("west", check_directory, "rollback", {"rollback/later": "1"})
+    testbed.run_function("west", check_directory, f"rollback{old_site}", {name: "1"})
+
+
+def test_jobs_continue_after_the_loss_of_etcd_with_a_dead_server_at_each_site(testbed):
+    def reserve():
+        reservation = costage.Client().reserve(["/outputs/demo/dead/old"], site="east", workers=1, rate="1MB/s")
+        apply_faults(dead_servers, faults.kill_process)
+        wait_until(lambda: {each.state for each in map(load_state(config).servers.get, names)} == {ServerState.LOST})
+        apply_faults((*config.etcd, *config.brokers), faults.kill_process, faults.erase_disk, faults.restart_process)
+        write_outputs({"dead/new": "2"})
+        return reservation.release().state
+
+    config, faults = testbed.config, testbed.faults
+    dead_servers = [list_holders(testbed, site)[0] for site in ("east", "west")]
+    names = [server.name for server in dead_servers]
+    testbed.run_function("east", write_outputs, {"dead/old": "1"})
+    assert testbed.run_function("east", reserve) == "completed"
+    testbed.run_function("west", check_directory, "dead", {"dead/old": "1", "dead/new": "2"})
+    apply_faults(dead_servers, faults.restart_process)
+    testbed.wait_until_ready()
 
 
 def test_change_of_names_waits_for_two_sites_and_survives_the_loss_of_either(testbed, tmp_path):

@@ -600,16 +600,33 @@ def test_only_a_retry_may_follow_a_final_state(history, is_retried, attempt, is_
     assert ("final_state_changed" in history.find_rules()) == is_violation
 
 
+def add_control_loss(history, start, end):
+    """The erasure takes one second."""
+    history.add_fault("restore", start, end, "control-loss")
+    history.add_fault("erase", start, start + 1, *(name for name in PROCESSES if name.startswith("agent")))
+
+
 @pytest.mark.parametrize(
-    ("submitted_at", "completed_at", "is_violation"), [(1, 5, True), (1, 15, False), (12, 15, True), (25, 28, True)]
+    ("submitted_at", "state", "is_violation"), [(1, "running", False), (1, "completed", True), (12, "cancelled", True)]
 )
-def test_restore_fails_only_a_job_that_was_unfinished_in_its_backup(history, submitted_at, completed_at, is_violation):
+def test_replay_undoes_no_end_of_a_job(history, submitted_at, state, is_violation):
     history.add_submission(submitted_at)
     history.add_fault("backup", 10, 11)
-    history.add_fault("restore", 20, 21)
-    history.add_status(completed_at, "completed")
+    add_control_loss(history, 20, 28)
+    history.add_status(15, state)
     history.add_status(30, "failed", reason_code="restored")
     assert ("final_state_changed" in history.find_rules()) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("has_loss", "submitted_at", "is_violation"), [(True, 12, False), (True, 25, True), (False, 1, True)]
+)
+def test_only_a_job_from_before_a_loss_fails_as_restored(history, has_loss, submitted_at, is_violation):
+    history.add_submission(submitted_at)
+    history.add_fault("backup", 10, 11)
+    add_control_loss(history, 20, 28) if has_loss else history.add_fault("restore", 20, 28)
+    history.add_status(30, "failed", reason_code="restored")
+    assert ("unexplained_failure" in history.find_rules()) == is_violation
 
 
 @pytest.mark.parametrize(("kind", "is_violation"), [("pause", False), ("restore", True)])
@@ -622,9 +639,9 @@ def test_restore_ends_no_lease(history, kind, is_violation):
 
 
 @pytest.mark.parametrize(
-    ("kind", "end", "is_violation"), [("pause", 15, False), ("restore", 21, False), ("restore", 15, True)]
+    ("kind", "end", "is_violation"), [("pause", 15, False), ("restore", 21, True), ("restore", 15, True)]
 )
-def test_status_lags_only_during_a_restore(history, kind, end, is_violation):
+def test_restore_explains_no_late_status(history, kind, end, is_violation):
     history.add_submission(1)
     history.add_fault(kind, 9, end)
     history.add_status(20, "admitted", start_deadline=10)
@@ -633,9 +650,9 @@ def test_status_lags_only_during_a_restore(history, kind, end, is_violation):
 
 @pytest.mark.parametrize(
     ("kind", "reason_code", "is_violation"),
-    [("pause", "code", False), ("restore", "restored", False), ("restore", "code", True)],
+    [("pause", "code", False), ("restore", "restored", True), ("restore", "code", True)],
 )
-def test_restore_fails_a_digest_job_only_as_restored(history, kind, reason_code, is_violation):
+def test_restore_into_a_working_cluster_fails_no_digest_job(history, kind, reason_code, is_violation):
     history.add_submission(1, module="digest_worker")
     history.add_fault("backup", 3, 4)
     history.add_fault(kind, 9, 15)
@@ -644,9 +661,9 @@ def test_restore_fails_a_digest_job_only_as_restored(history, kind, reason_code,
 
 
 @pytest.mark.parametrize(
-    ("kind", "end", "is_violation"), [("pause", 15, False), ("restore", 21, False), ("restore", 15, True)]
+    ("kind", "end", "is_violation"), [("pause", 15, False), ("restore", 21, True), ("restore", 15, True)]
 )
-def test_requests_are_unavailable_only_during_a_restore(history, kind, end, is_violation):
+def test_restore_explains_no_unavailable_request(history, kind, end, is_violation):
     history.add_fault(kind, 9, end)
     history.add_event("remove", 20, 50, path=OUTPUT, error="UnavailableError", message="no broker answers")
     assert ("unexpected_remove_error" in history.find_rules()) == is_violation

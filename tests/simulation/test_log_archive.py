@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from costage.protocol.log_archive import ArchiveListing
 from costage.store.log_archive import planner
 from costage.store.log_archive.selection import ChainSelector
 from tests.simulation.simulator.invariants import InvariantError
@@ -169,6 +170,53 @@ def test_recovery_needs_all_sites_but_one(silent_names, erased_names, is_waiting
     assert (start_cluster(server_count=2).recover_sequence(silent_names, erased_names) is None) == is_waiting
 
 
+def set_running(cluster, names, is_running):
+    for server in map(cluster.servers.get, names):
+        server.start() if is_running else server.crash()
+    cluster.run_load(8)
+
+
+@pytest.mark.parametrize("site_count", [1, 2, 3])
+def test_recovery_does_not_await_a_dead_server_at_each_site_until_it_has_returned(site_count):
+    cluster = start_cluster(site_count)
+    dead_names = [f"{site}-0" for site in SITES[:site_count]]
+    set_running(cluster, dead_names, False)
+    assert cluster.recover_sequence(dead_names) >= cluster.acknowledged_sequence
+    set_running(cluster, dead_names, True)
+    assert cluster.recover_sequence(dead_names) is None and not cluster.statuses[-1].returning_names
+
+
+def test_copy_from_before_the_return_of_excluded_servers_does_not_excuse_them():
+    cluster = start_cluster(site_count=2, server_count=5)
+    returning_names, old_holders, later_holders = (
+        [f"{site}-{index}" for site in SITES[:2] for index in indexes] for indexes in ((3, 4), (0, 1), (2,))
+    )
+    set_running(cluster, returning_names, False)
+    set_running(cluster, old_holders, False)
+    set_running(cluster, returning_names, True)
+    cluster.records.update({name: replace(cluster.records[name], is_draining=True) for name in later_holders})
+    cluster.run_load(8)
+    assert cluster.list_holders("east") == ["east-0", "east-1", "east-3", "east-4"]
+    assert cluster.recover_sequence(returning_names) is None
+
+
+def test_excluded_servers_acknowledge_nothing_until_another_has_stored_their_return():
+    cluster = start_cluster(site_count=2, server_count=2)
+    first_names, second_names = ["east-0", "west-0"], ["east-1", "west-1"]
+    set_running(cluster, first_names, False)
+    set_running(cluster, second_names, False)
+    set_running(cluster, first_names, True)
+    assert cluster.recover_sequence(first_names) >= cluster.acknowledged_sequence
+    set_running(cluster, ["east-1"], True)
+    assert cluster.acknowledged_sequence > len(cluster.deltas) - 20
+
+
+def test_old_copy_counts_only_if_every_server_answers():
+    cluster, west_names = start_cluster(site_count=2, server_count=2), ["west-0", "west-1"]
+    assert cluster.recover_sequence(["east-0", "east-1"], old_names=west_names) is None
+    assert cluster.recover_sequence(old_names=west_names) >= cluster.acknowledged_sequence
+
+
 @pytest.mark.parametrize(
     ("silent_names", "piece_count", "is_waiting"),
     [("a", 0, False), ("ab", 0, False), ("ac", 0, True), ("a", 1, True), ("", 1, False), ("abcdef", 0, True)],
@@ -176,5 +224,5 @@ def test_recovery_needs_all_sites_but_one(silent_names, erased_names, is_waiting
 def test_empty_archive_counts_without_every_server_only_in_a_new_cluster(silent_names, piece_count, is_waiting):
     selector = ChainSelector(dict(zip("abcdef", "xxyyzz", strict=True)))
     for name in set("abcdef").difference(silent_names):
-        selector.handle_listing(name, [], piece_count)
+        selector.handle_listing(name, ArchiveListing([], False, piece_count, 0), [])
     assert selector.list_awaited_servers() == sorted(silent_names) * is_waiting

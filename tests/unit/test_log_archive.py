@@ -195,6 +195,25 @@ async def test_recovery_fences_an_earlier_leader_also_across_a_restart(archive):
     assert await archive.load_names() == ["a"]
 
 
+async def test_copy_is_confirmed_across_a_restart_but_not_after_a_rollback(archive):
+    async def is_confirmed():
+        archive.restart_servers()
+        return (await ArchiveClient(archive, EAST).list_logs()).is_confirmed
+
+    old_size = archive.logs["east"].size
+    archive.commit_changes()
+    await archive.extend_copy(EAST)
+    assert await is_confirmed()
+    os.truncate(archive.get_path(EAST), old_size)
+    assert not await is_confirmed()
+
+
+async def test_server_remembers_the_position_of_an_erased_copy(archive):
+    await archive.create_writer().erase_copy(client := ArchiveClient(archive, EAST, Fence(1, 1)), Position(1, 7))
+    archive.restart_servers()
+    assert (await client.list_logs()).erased_position == Position(1, 7)
+
+
 async def test_failed_sync_leaves_no_delta_for_the_next_leader_to_count(archive, monkeypatch):
     def fail_sync(descriptor):
         raise OSError(errno.EIO, "Input/output error")

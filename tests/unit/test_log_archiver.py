@@ -1,6 +1,7 @@
 """Which replies of the broker wait for the log archive."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from costage.broker.recovery import log_archiver
 from costage.model.errors import UnavailableError
 from costage.model.jobs import JobState, JobStatus
+from costage.model.records import ArchiveStatus
 from costage.model.state import ClusterState
 from costage.protocol.admin_api import SetBan
 from costage.protocol.job_api import GetJob, ListJobs
@@ -15,15 +17,20 @@ from costage.protocol.service_api import AgentReport
 from costage.protocol.store_api import Position
 from costage.protocol.user_api import RemoveOutput
 
-COMPLETED, RUNNING = Mock(state=JobState.COMPLETED), Mock(state=JobState.RUNNING)
+COMPLETED, RUNNING = Mock(id=1, state=JobState.COMPLETED), Mock(id=3, state=JobState.RUNNING)
+WITH_OUTPUTS = Mock(id=2, state=JobState.COMPLETED)
 
 
 @pytest.fixture
 def archiver():
-    """Delta 2 ends a job, and delta 3 is the latest."""
-    archiver = log_archiver.LogArchiver(Mock(state=ClusterState()), writer := Mock(), None, b"key", Mock(), list)
+    """Delta 2 ends two jobs, and delta 3 is the latest."""
+    state, writer = ClusterState(), Mock()
+    archiver = log_archiver.LogArchiver(Mock(state=state), writer, None, b"key", Mock(), list)
     archiver._planner = Mock(list_lagging_sites=lambda sequence: ["west"])
-    for sequence, changes in enumerate([[], [JobStatus(1, JobState.COMPLETED)], []], 1):
+    for job_id, globs in [(1, ()), (2, ("*.txt",))]:
+        state.jobs[job_id] = SimpleNamespace(spec=Mock(output_globs=globs, optional_output_globs=()))
+        state.apply(JobStatus(job_id, JobState.COMPLETED, ended_at=5.0))
+    for sequence, changes in enumerate([[], list(state.job_statuses.values()), []], 1):
         writer.delta_listener(Position(), Position(1, sequence), b"", changes)
     return archiver
 
@@ -38,6 +45,9 @@ def archiver():
         (GetJob("1"), COMPLETED, 1, 1, True),
         (ListJobs(), [RUNNING, COMPLETED], 1, 1, True),
         (GetJob("1"), COMPLETED, 2, 2, False),
+        (GetJob("1"), COMPLETED, 1, 2, False),
+        (GetJob("2"), WITH_OUTPUTS, 1, 3, True),
+        (GetJob("2"), WITH_OUTPUTS, 2, 2, False),
         (GetJob("1"), RUNNING, 0, 0, False),
         (AgentReport("east", 0), None, 0, 0, False),
     ],
@@ -54,9 +64,23 @@ async def test_reply_waits_for_what_it_acknowledges(
     await task
 
 
-async def test_timeout_fails_a_change_but_not_a_status(archiver, monkeypatch):
+@pytest.mark.parametrize(("request_", "reply"), [(GetJob("1"), COMPLETED), (SetBan("ada", ""), None)])
+async def test_timeout_acknowledges_nothing(archiver, monkeypatch, request_, reply):
     monkeypatch.setattr(log_archiver, "_REPLY_TIMEOUT", 0)
     archiver._planner.configure_mock(archived_sequence=0, stored_sequence=0)
-    await archiver.wait_for_archive(GetJob("1"), COMPLETED)
     with pytest.raises(UnavailableError, match="not yet durable: the block servers of west"):
-        await archiver.wait_for_archive(SetBan("ada", ""), None)
+        await archiver.wait_for_archive(request_, reply)
+
+
+async def test_later_term_reports_an_archived_completion_without_a_second_site(archiver):
+    plan, state = archiver._planner, archiver._state
+    plan.configure_mock(archived_sequence=1, status=ArchiveStatus(), plan_status=lambda now: ArchiveStatus())
+    archiver.apply_changes = lambda changes: state.apply(*changes)
+    archiver._update_status(plan, 0)
+    assert not state.archive_status.completed_until
+    plan.archived_sequence = 2
+    archiver._update_status(plan, 0)
+    successor = log_archiver.LogArchiver(Mock(state=state), writer := Mock(), None, b"key", Mock(), list)
+    successor._planner = Mock(archived_sequence=0, stored_sequence=4)
+    writer.delta_listener(Position(), Position(2, 4), b"", [])
+    await successor.wait_for_archive(GetJob("2"), WITH_OUTPUTS)

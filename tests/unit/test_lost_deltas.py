@@ -10,6 +10,7 @@ from costage.store import peers
 from costage.store.codec import encode_value
 from costage.store.follower import StateFollower
 from costage.store.log import LoggedState
+from costage.store.witnesses import evaluate_statuses
 
 
 async def test_minority_of_the_sites_does_not_confirm_the_latest_delta(monkeypatch):
@@ -21,6 +22,14 @@ async def test_minority_of_the_sites_does_not_confirm_the_latest_delta(monkeypat
         await client.collect_site_statuses("east")
     statuses["west"] = PeerStatus(Position(1, 2), True, 0)
     assert statuses["west"] in (await client.collect_site_statuses("east")).values()
+
+
+@pytest.mark.parametrize(("witness_sites", "has_quorum"), [("", False), ("a", False), ("b", False), ("ab", True)])
+def test_one_witness_of_three_sites_may_have_been_cut_off(witness_sites, has_quorum):
+    own, *others = agents = [Mock(site=site) for site in "abc"]
+    statuses = {peer: PeerStatus(Position(1, 1), True, 0, is_witness=peer.site in witness_sites) for peer in others}
+    survey = evaluate_statuses(Mock(agents=agents, brokers=[]), own, "a" in witness_sites, statuses)
+    assert survey.has_witness_quorum == has_quorum
 
 
 async def test_empty_log_does_not_confirm_that_there_are_no_outputs(tmp_path):
@@ -37,7 +46,7 @@ async def test_empty_log_does_not_confirm_that_there_are_no_outputs(tmp_path):
     "status", [PeerStatus(Position(1, 2), True, 0), PeerStatus(Position(1, 1), True, 0, Position(1, 2))]
 )
 async def test_head_of_etcd_confirms_no_state_that_lacks_a_delta_of_a_peer(tmp_path, monkeypatch, status):
-    follower = StateFollower(Mock(), Mock(data_directory=tmp_path))
+    follower = StateFollower(Mock(agents=[], brokers=[]), Mock(data_directory=tmp_path))
     follower.logged, follower.namespace, follower.peers = LoggedState(), Mock(get_stale_kinds=set), Mock()
     follower.state, follower.logged.position = follower.logged.state, Position(1, 1)
     reply = Mock(header=Mock(raft_term=2), list_entries=lambda: [Mock(value=encode_value(Position(1, 1)))])

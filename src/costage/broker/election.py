@@ -7,13 +7,14 @@ import time
 
 from costage.model.config import ClusterConfig, ProcessConfig
 from costage.model.errors import UnavailableError
-from costage.protocol.store_api import PeerStatus, Position, find_latest
+from costage.protocol.store_api import PeerStatus, find_latest
 from costage.store.codec import encode_value
 from costage.store.etcd import EtcdClient, StatusReply, build_put
 from costage.store.follower import StateFollower
 from costage.store.log import CHALLENGER_KEY, Leader
 from costage.store.log_writer import TAKEOVER_TIMEOUT
 from costage.store.peers import STATUS_TIMEOUT, collect_latest_statuses
+from costage.store.witnesses import PeerSurvey, evaluate_statuses
 
 CHALLENGE_DELAY = 2.0
 """How long a standby must reach more agents than the leader before the leader resigns."""
@@ -58,16 +59,17 @@ class Election:
         """A broker that cannot store or index segments serves none, so that any healthy standby challenges it."""
         return 0 if self._follower.segments.is_failing else self.count_reachable_agents()
 
-    async def find_latest_positions(self) -> tuple[ProcessConfig | None, Position, bool]:
-        """Return the latest peer if it is ahead, the archive's position, and whether any is a witness."""
+    async def find_latest_positions(self) -> tuple[ProcessConfig | None, PeerSurvey]:
+        """Return the latest peer if it is ahead, and what the peers know of lost deltas."""
         # The quorum may have formed, with a reverted member, since the latest polls of `monitor_peer`.
-        statuses = await collect_latest_statuses(self._config, self._broker, self._follower.peers)
+        statuses = await collect_latest_statuses(
+            self._config, self._broker, self._follower.peers, self._follower.is_witness
+        )
         latest_peer, latest_position = None, self._follower.logged.position
         for peer, status in (self._peer_statuses | statuses).items():
             if status and latest_position.precedes(status.position):
                 latest_peer, latest_position = peer, status.position
-        has_witness = self._follower.is_witness or any(status.is_witness for status in statuses.values())
-        return latest_peer, find_latest(status.archived_position for status in statuses.values()), has_witness
+        return latest_peer, evaluate_statuses(self._config, self._broker, self._follower.is_witness, statuses)
 
     def record_epoch(self, epoch: int) -> None:
         self._highest_epoch = max(self._highest_epoch, epoch)

@@ -23,9 +23,9 @@ class HeartbeatSender:
         writer: LogWriter,
         connect_etcd: Callable[[], EtcdClient],
         count_agents: Callable[[], int],
-        handle_result: Callable[[str | None, bool], None],
+        handle_result: Callable[[str | None], None],
     ) -> None:
-        """`handle_result` runs in the event loop, with the challenger and with whether the lease had lapsed."""
+        """`handle_result` runs in the event loop, with the challenger."""
         self._writer, self._connect_etcd = writer, connect_etcd
         self._count_agents, self._handle_result = count_agents, handle_result
         self._loop = asyncio.get_running_loop()
@@ -50,14 +50,12 @@ class HeartbeatSender:
                 if is_blocked or time.monotonic() > self._loop_seen_at + MAX_BUSY_TIME:
                     await asyncio.sleep(_POLL_INTERVAL)
                     continue
-                expired_at = self._writer.lease_deadline
                 challenger = await self._writer.renew_lease(self._count_agents(), etcd)
-                has_lapsed = time.monotonic() > expired_at + HEARTBEAT_INTERVAL
                 cpu_time, posted_at = time.clock_gettime(self._cpu_clock), time.monotonic()
-                self._loop.call_soon_threadsafe(self._deliver_result, challenger, has_lapsed)
+                self._loop.call_soon_threadsafe(self._deliver_result, challenger)
                 await asyncio.sleep(HEARTBEAT_INTERVAL if self._writer.has_lease() else 0)
 
-    def _deliver_result(self, challenger: str | None, has_lapsed: bool) -> None:
+    def _deliver_result(self, challenger: str | None) -> None:
         self._loop_seen_at = time.monotonic()
         if not self._is_stopped:
-            self._handle_result(challenger, has_lapsed)
+            self._handle_result(challenger)

@@ -77,7 +77,7 @@ class BrokerService:
         return runner.core.guard.tracker.get_revision(runner.get_time()) if runner and runner.is_active else None
 
     def _get_runner(self) -> CoreRunner | None:
-        return self._term.runner if self._term else None
+        return self._term.runner if self._term and not self._term.has_lapsed else None
 
     async def _wait_for_takeover(self) -> CoreRunner:
         """Hold a request while the leader is silent, so that its sender neither polls nor loses time."""

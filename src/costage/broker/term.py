@@ -60,6 +60,12 @@ class Term:
         self.runner: CoreRunner | None = None
         self.read_leases: ReadLeaseGrantor | None = None
         self.successor: str | None = None
+        self._checked_lapse_count = 0
+
+    @property
+    def has_lapsed(self) -> bool:
+        """Whether another broker may have led, in a term that a reverted etcd member has forgotten."""
+        return self._checked_lapse_count < self._writer.lapse_count
 
     def _get_time(self) -> float:
         """Return Unix time that never steps, and never precedes the previous leader's."""
@@ -112,18 +118,23 @@ class Term:
         sender = HeartbeatSender(self._writer, connect, self._election.count_served_agents, self._handle_heartbeat)
         await sender.run_forever()
 
-    def _handle_heartbeat(self, challenger: str | None, has_lapsed: bool) -> None:
+    def _handle_heartbeat(self, challenger: str | None) -> None:
         self.successor = self.successor or challenger
         # Without a lease the broker refuses reports. A new core restarts the timeouts that ran meanwhile.
-        if self.runner and (self.successor or has_lapsed):
+        if self.runner and (self.successor or self.has_lapsed):
             self.runner.request_stop()
         self._lease_event.set()
         self._lease_event.clear()
 
     async def _run_core(self) -> None:
         follower, state = self._follower, self._follower.state
-        while not self._writer.has_lease():
-            await self._lease_event.wait()
+        while self.has_lapsed or not self._writer.has_lease():
+            if self._writer.has_lease():
+                lapse_count = self._writer.lapse_count
+                await self._recovery.check_head(self._pool, self._content_key)
+                self._checked_lapse_count = lapse_count
+            else:
+                await self._lease_event.wait()
         observers = list(state.observers)
         try:
             core = BrokerCore(
@@ -137,6 +148,7 @@ class Term:
             )
             self.runner = CoreRunner(core, follower, self._writer, self._get_time)
             self.runner.wait_for_archive = self._wait_until_acknowledgeable
+            self._log_archiver.apply_changes = self.runner.apply_changes
             core.context.get_archived_sequence = self._log_archiver.get_archived_sequence
             search = UnknownOutputSearch(state, self._pool, self.runner.apply_changes, self._load_servers)
             follower.handle_commit()

@@ -295,8 +295,10 @@ class StateSource(enum.Enum):
 
     CONFIRMED = enum.auto()
     """A broker or an agent, and the log archive has nothing later. It has every acknowledged change."""
+    ARCHIVE = enum.auto()
+    """The log archive, without a witness. It has every acknowledged change, unless all copies are old."""
     UNCONFIRMED = enum.auto()
-    """Only one of the two, or neither. The block servers may have outputs that it lacks."""
+    """A broker or an agent without the log archive, or neither. The block servers may have outputs that it lacks."""
     BACKUP = enum.auto()
     """A backup alone. Its outputs may also have been removed or moved since."""
 
@@ -307,6 +309,20 @@ class HistoryGap(Record, frozen=True):
     epoch: int
     started_at: float
     ended_at: float
+    lacks_recalls: bool = False
+    """The log archive, which receives each assignment of a recall at once, was lost too."""
+
+
+class ArchiveStatus(Record, frozen=True):
+    """The only record of its table. Copies on the servers that it names acknowledge no change of names."""
+
+    key: str = ""
+    excluded_names: frozenset[str] = frozenset()
+    """They were unreachable, so a recovery from this state does not wait for them."""
+    returning_names: frozenset[str] = frozenset()
+    """They are excluded in an earlier state, which a recovery may still take for the latest."""
+    completed_until: float = 0.0
+    """Two sites have the completion of every job with outputs that has ended by this time."""
 
 
 class Recovery(Record, frozen=True):

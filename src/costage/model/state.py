@@ -11,6 +11,7 @@ from costage.model.identity import Identity
 from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge, TaskCompletion, TaskGrant
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
+    ArchiveStatus,
     ClusterMap,
     Dataset,
     DiscardedResult,
@@ -46,6 +47,7 @@ from costage.model.tasks import add_finished_tasks
 
 Change = (
     Archival
+    | ArchiveStatus
     | CatalogSegment
     | Dataset
     | DiscardedResult
@@ -154,6 +156,7 @@ class ClusterState:
         self.receipts: dict[int, Receipt] = {}
         self.recoveries: dict[int, Recovery] = {}
         self.history_gaps: dict[int, HistoryGap] = {}
+        self.archive_statuses: dict[str, ArchiveStatus] = {}
         self.removed_contents: dict[int, RemovedContent] = {}
         self.pending_outputs: dict[int, PendingOutput] = {}
         self.outputs: dict[str, Output] = {}
@@ -191,6 +194,7 @@ class ClusterState:
             "Receipt": self.receipts,
             "Recovery": self.recoveries,
             "HistoryGap": self.history_gaps,
+            "ArchiveStatus": self.archive_statuses,
             "RemovedContent": self.removed_contents,
             "PendingOutput": self.pending_outputs,
             "Output": self.outputs,
@@ -303,6 +307,10 @@ class ClusterState:
                     self.emptied_at = change.started_at
                 for name in ("next_generation", "next_job_id", "next_layout_id"):
                     setattr(self, name, max(getattr(self, name), getattr(change, name)))
+
+    @property
+    def archive_status(self) -> ArchiveStatus:
+        return self.archive_statuses.get("") or ArchiveStatus()
 
     @property
     def may_await_restore(self) -> bool:

@@ -10,6 +10,7 @@ class CatalogVersion(msgspec.Struct, frozen=True):
     position: Position
     segment_id: str
     """The latest segment of archive files at `position`."""
+    is_witness: bool = False
 
 
 class GetCatalogVersion(Request[CatalogVersion], frozen=True):

@@ -5,6 +5,8 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
+from costage.protocol.store_api import Position
+
 LOG_DIRECTORY = "logs"
 SEGMENT_DIRECTORY = "segments"
 CHUNK_SIZE = 1 << 20
@@ -35,6 +37,10 @@ class ArchiveListing(msgspec.Struct, frozen=True):
     piece_count: int
     epoch: int
     """That of the latest fence."""
+    is_confirmed: bool = False
+    """The disk has the last write to a log since the host booted, so it has not been rolled back."""
+    erased_position: Position = Position()
+    """The latest that a deleted copy had reached."""
 
 
 class _Request(msgspec.Struct, frozen=True, tag=True):
@@ -82,6 +88,7 @@ class AppendArchiveFile(_Request, frozen=True):
 class DeleteArchiveFiles(_Request, frozen=True):
     fence: Fence
     names: list[FileName]
+    erased_position: Position = Position()
 
 
 ArchiveRequest = (

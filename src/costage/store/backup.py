@@ -216,7 +216,7 @@ class _Restore:
                 for segment_id in logged.state.segments.keys() - self._backup.segments.keys():
                     if (data := await reader.read_segment(segment_id)) is not None:
                         await self.segments.write_segment(data)
-                self.logged, self.source = logged, StateSource.UNCONFIRMED
+                self.logged, self.source = logged, StateSource.ARCHIVE
                 self.environments |= chain.environments
         return reader.highest_epoch
 

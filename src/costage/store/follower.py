@@ -38,6 +38,8 @@ from costage.store.namespace import Namespace
 from costage.store.pages import PageSnapshot
 from costage.store.peers import STATUS_TIMEOUT, PeerClient, collect_latest_statuses, connect_peers
 from costage.store.segment_store import SegmentStore
+from costage.store.witnesses import evaluate_statuses, find_archived_position
+from costage.transfer.connection import ServerEndpoint
 
 STALENESS_TIMEOUT = 3.0
 _WATCH_IDLE_TIMEOUT = 3 * log.HEARTBEAT_INTERVAL
@@ -80,7 +82,7 @@ class StateFollower:
         self.routes = [web.get(store_api.POSITION_PATH, self._get_position)]
         self.status = LogStatus()
         self.has_caught_up = asyncio.Event()
-        """Set once the state has matched etcd, rather than only the local disk or a peer."""
+        """Set once the state of a witness has matched etcd, rather than only the local disk or a peer."""
         self.leader_seen_at = time.monotonic()
         """When `status` last showed a new heartbeat or a new leader."""
         self._confirmed_at = -math.inf
@@ -98,7 +100,7 @@ class StateFollower:
         self.had_old_disk = True
         """Whether the data directory may have been older, at the start, than the previous process left it."""
         self.is_witness = False
-        """Whether this process would notice a rollback of etcd: it has a confirmed disk, or has followed a leader."""
+        """Whether this process has a confirmed disk, has followed a leader, or has compared its state with a quorum."""
         self.recovery_obstacle = ""
         self.saved_segment_id = ""
         """That of the site's latest `StaleCatalog` record that a restart would load."""
@@ -198,6 +200,8 @@ class StateFollower:
                 raise UnavailableError(f"{prefix} does not answer")
             if version and version.segment_id != own.segment_id and not version.position.precedes(own.position):
                 raise UnavailableError(f"{prefix} has a later one")
+        if not any(version and version.is_witness for version in [own, *versions]):
+            await self._compare_with_archive()
         self.namespace.require_segments(SegmentKind.FILES)
 
     async def _fetch_catalog_version(self, peer: ProcessConfig) -> CatalogVersion | None:
@@ -208,11 +212,17 @@ class StateFollower:
     def _build_catalog_version(self) -> CatalogVersion:
         segments = (segment for segment in self.state.segments.values() if segment.kind is SegmentKind.FILES)
         _, segment_id = max(((segment.index, segment.segment_id) for segment in segments), default=(0, ""))
-        return CatalogVersion(self.logged.position, segment_id)
+        return CatalogVersion(self.logged.position, segment_id, self.is_witness)
 
     async def _get_catalog_version(self, identity: Identity, request: GetCatalogVersion) -> CatalogVersion:
         identity.require_admin()
         return self._build_catalog_version()
+
+    def _record_catch_up(self) -> None:
+        """etcd may be as old as this process's disk, so only a witness's state is confirmed by matching it."""
+        if self.is_witness and not self.is_etcd_behind:
+            self.has_caught_up.set()
+            self._confirm_state()
 
     def _confirm_state(self) -> None:
         if self.may_be_old and self._disk:
@@ -247,17 +257,36 @@ class StateFollower:
             )
             had_outage = time.monotonic() > self._etcd_check_ended_at + STALENESS_TIMEOUT
             if had_outage or self._peer_raft_term != self._lease_check.raft_term:
-                for status in (await collect_latest_statuses(self._config, self.process, self.peers)).values():
-                    self._peer_position = find_latest([self._peer_position, status.position, status.archived_position])
+                await self._survey_peers()
                 self._peer_raft_term = self._lease_check.raft_term
             self._etcd_checked_at, self._etcd_check_ended_at = started_at, time.monotonic()
+
+    async def _survey_peers(self) -> None:
+        """Advance `_peer_position` to cover every acknowledged delta, or raise UnavailableError."""
+        statuses = await collect_latest_statuses(self._config, self.process, self.peers, self.is_witness)
+        survey = evaluate_statuses(self._config, self.process, self.is_witness, statuses)
+        positions = [self._peer_position, survey.archived_position, *(each.position for each in statuses.values())]
+        self._peer_position = find_latest(positions)
+        if self.logged.position.sequence:  # Only a leader ends an empty state.
+            if not survey.has_witness_quorum:
+                await self._compare_with_archive()
+            self.is_witness |= not self.logged.position.precedes(self._peer_position)
+            self._record_catch_up()
+
+    async def _compare_with_archive(self) -> None:
+        """Raise UnavailableError unless a quorum of the log archive has no delta that the state lacks."""
+        position, content_key = self.logged.position, load_cluster_keys(self._config.security_directory).content_key
+        with connect_block_servers(self._config, self.process.site) as pool:
+            latest = await find_archived_position(ArchiveReader(pool, self._config.servers, content_key), self.logged)
+        if position.precedes(latest):
+            raise UnavailableError(f"{self.process.name} lacks delta {latest.sequence} of the log archive")
 
     async def _check_etcd_forever(self) -> None:
         """Spare lookups the round trips of `_check_etcd`."""
         while True:
-            await asyncio.sleep(COMMIT_LEASE_MARGIN / 2)
             with contextlib.suppress(UnavailableError):
                 await self._check_etcd(time.monotonic())
+            await asyncio.sleep(COMMIT_LEASE_MARGIN / 2)
 
     async def wait_until(self, condition: Callable[[], bool]) -> None:
         while not condition():
@@ -328,11 +357,11 @@ class StateFollower:
             await self.load_image(await log.read_image(self.etcd, status, self.segments.ensure_segment))
         if (status.leader, status.heartbeat_revision) != (self.status.leader, self.status.heartbeat_revision):
             self.leader_seen_at = read_at
+        # Only a leader that has excluded a loss of deltas commits one.
+        self.is_witness |= self.status.revision > 0 and self.status.head.precedes(status.head)
         self.status, self._confirmed_at = status, read_at
         self.segments.retain_page_segments(status.checkpoint.page_segments.values())
-        if not self.is_etcd_behind:
-            self.has_caught_up.set()
-            self._confirm_state()
+        self._record_catch_up()
 
     async def _follow_log(self) -> None:
         while True:
@@ -366,6 +395,7 @@ class StateFollower:
                     raise LogGapError(f"the watch has lost the successor of delta {self.status.head.sequence}")
                 self._confirmed_at = time.monotonic()
                 if self.logged.position != position:
+                    self._record_catch_up()
                     self.handle_commit()
 
     def _apply_put(self, put: KeyValue) -> None:
@@ -405,7 +435,10 @@ class StateFollower:
     async def _find_archived_position(self) -> Position:
         """The site's block servers may have deltas that its reverted etcd member, broker and agent have lost."""
         site, state = self.process.site, self.logged.state
-        servers = [server for server in state.servers.values() if server.site == site and server.is_reachable]
+        # An old state may lack a server.
+        known: dict[str, ServerEndpoint] = {**{each.name: each for each in self._config.servers}, **state.servers}
+        dead_names = {name for name, server in state.servers.items() if server.disk_id and not server.is_reachable}
+        servers = [server for name, server in known.items() if server.site == site and name not in dead_names]
         with connect_block_servers(self._config, site) as pool:
             content_key = load_cluster_keys(self._config.security_directory).content_key
             reader = ArchiveReader(pool, servers, content_key, get_history_id(state))

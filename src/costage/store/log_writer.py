@@ -103,6 +103,8 @@ class LogWriter:
         self._checkpoint = status.checkpoint
         self._checkpoint_revision = status.checkpoint_revision
         self.lease_deadline = 0.0
+        self.lapse_count = 0
+        """How often the lease has been renewed so late that another broker may have led meanwhile."""
         self._has_failed_heartbeat = False
         self._commit_lease = "", -math.inf
         """Its id, and when it expires."""
@@ -183,6 +185,7 @@ class LogWriter:
         values = {entry.key: entry.value for entry in reply.list_entries()}
         if decode_value(values[log.HEAD_KEY], Position).precedes(known_head):
             raise self._end_term(f"etcd has lost delta {known_head.sequence}")
+        self.lapse_count += 0 < self.lease_deadline < time.monotonic() - log.HEARTBEAT_INTERVAL
         self.lease_deadline = sent_at + LEASE_DURATION
         if log.CHALLENGER_KEY not in values:
             return None

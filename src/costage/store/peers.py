@@ -52,8 +52,9 @@ class PeerClient:
         statuses = await asyncio.gather(*map(self.get_status, self.peers))
         return {peer: status for peer, status in zip(self.peers, statuses, strict=True) if status}
 
-    async def collect_site_statuses(self, own_site: str) -> dict[ProcessConfig, PeerStatus]:
-        """Like `collect_statuses`, with the archive's positions, once `own_site` and most sites have answered.
+    async def collect_site_statuses(self, own_site: str, is_witness: bool = False) -> dict[ProcessConfig, PeerStatus]:
+        """Like `collect_statuses`, with the archive's positions, once `own_site`, most sites and a quorum of
+        witnesses have answered, or all sites that do. `is_witness` is the caller's own status.
 
         Raise UnavailableError if fewer than half do: the others may have deltas that a reverted etcd member has lost.
         """
@@ -74,7 +75,9 @@ class PeerClient:
                 await tasks[own_site]
                 for task in asyncio.as_completed(tasks.values()):
                     await task
-                    if 2 * count_answering_sites() > len(sites):
+                    witness_sites = {peer.site for peer in statuses if statuses[peer].is_witness}
+                    witness_sites.update([own_site] * is_witness)
+                    if 2 * count_answering_sites() > len(sites) and 2 * len(witness_sites) >= len(sites):
                         break
             finally:
                 for pending in tasks.values():
@@ -120,10 +123,10 @@ async def connect_peers(config: ClusterConfig, process: ProcessConfig | None = N
 
 
 async def collect_latest_statuses(
-    config: ClusterConfig, process: ProcessConfig, peers: PeerClient
+    config: ClusterConfig, process: ProcessConfig, peers: PeerClient, is_witness: bool
 ) -> dict[ProcessConfig, PeerStatus]:
     """Ask a majority of the sites. After a partition, TCP may delay the connections of `peers` for seconds."""
     with contextlib.suppress(TimeoutError):
-        return await asyncio.wait_for(peers.collect_site_statuses(process.site), _RECONNECTION_DELAY)
+        return await asyncio.wait_for(peers.collect_site_statuses(process.site, is_witness), _RECONNECTION_DELAY)
     async with connect_peers(config, process) as new_peers:
-        return await new_peers.collect_site_statuses(process.site)
+        return await new_peers.collect_site_statuses(process.site, is_witness)

@@ -50,7 +50,7 @@ def begin_recovery(state: ClusterState, epoch: int, now: float, source: StateSou
     if source is StateSource.CONFIRMED:
         state.apply(Removal("Recovery", epoch))
     elif has_history:
-        state.apply(HistoryGap(epoch, state.time, now))
+        state.apply(HistoryGap(epoch, state.time, now, lacks_recalls=source is not StateSource.ARCHIVE))
     state.time = now
 
 

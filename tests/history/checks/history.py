@@ -69,9 +69,12 @@ class History:
         """Return the overlapping faults other than restores, which explain only their documented effects."""
         return [fault for fault in self.list_faults(start, end) if fault.fault != "restore"]
 
+    def list_replays(self, start, end):
+        """Return the overlapping restores that follow a loss of all control state. Any other changes nothing."""
+        return [fault for fault in self.list_faults(start, end, ("restore",)) if fault.arguments or fault.targets]
+
     def may_lack_broker(self, start, end):
-        """A restore suspends the brokers, but returns only once one is active again."""
-        return bool(self.list_failures(start - RECOVERY_TIME, end) or self.list_faults(start, end, ("restore",)))
+        return bool(self.list_failures(start - RECOVERY_TIME, end))
 
     def get_agent(self, site):
         """Clients and workers run on the host of their site's agent."""
@@ -123,31 +126,25 @@ class History:
         return dict(group_by(sorted(statuses, key=lambda status: status.end), "id"))
 
     def is_restored_status(self, status):
-        """Return whether a restore may have set `status`: the job had not ended for good when its backup began."""
-        backups = [each for each in self.list_events("fault") if each.fault == "backup"]
-        for restore in self.list_faults(-math.inf, status.end, ("restore",)):
-            backup = max((each for each in backups if each.end < restore.end), key=lambda each: each.end, default=None)
-            earlier = [each for each in self.job_statuses[status.id] if each.start < restore.end]
-            submissions = [each for each in self.list_events("submit", "reserve") if each.name == status.name]
-            if backup is None or submissions[0].start > restore.end:
-                continue
-            # The present state has a later job, so its end before the restore stands.
-            is_in_backup = submissions[0].start < backup.end
-            time = backup.start if is_in_backup else restore.start
-            attempt = max((each.attempt for each in earlier), default=0)
-            if any(each.end < time and each.attempt == attempt and each.state in FINAL_STATES for each in earlier):
-                continue
-            # The backup may have the final state that preceded a retry.
-            if status.reason_code == "restored" or (
-                is_in_backup and status.attempt < attempt and status.state in ("failed", "revoked")
-            ):
-                return True
-        return False
+        """Return whether a replay may have failed the job: it was submitted before the loss, and not seen to end."""
+        attempt = [each for each in self.job_statuses[status.id] if each.attempt == status.attempt]
+        ends = [each for each in attempt if each.state in FINAL_STATES and each.end < status.start]
+        if status.reason_code != "restored" or any(each.reason_code != "restored" for each in ends):
+            return False
+        submitted_at = min(each.start for each in self.list_events("submit", "reserve") if each.name == status.name)
+        return any(
+            submitted_at < min(each.end for each in self._list_erasures(replay) or [replay])
+            for replay in self.list_replays(-math.inf, status.end)
+        )
+
+    def _list_erasures(self, replay):
+        faults = self.list_faults(replay.start, replay.end, ("erase",))
+        return [fault for fault in faults if set(self.scenario.list_processes("agent")) <= set(fault.targets)]
 
     def is_ended_by_restore(self, event):
         """Return whether `event` is of a worker whose job a restore has failed."""
         worker = self.workers.get(event.process)
-        if not (worker and self.list_faults(worker.start - LAUNCH_TIME, event.end, ("restore",))):
+        if not (worker and self.list_replays(worker.start - LAUNCH_TIME, event.end)):
             return False
         return any(map(self.is_restored_status, self.job_statuses.get(worker.job, ())))
 

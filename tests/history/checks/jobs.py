@@ -52,7 +52,7 @@ def check_statuses(history):
             continue
         latest = final
         for status in statuses:
-            if history.list_faults(latest.start, status.end, ("restore",)) and history.is_restored_status(status):
+            if history.list_replays(latest.start, status.end) and history.is_restored_status(status):
                 final = latest = status
             if status.attempt < latest.attempt and status.start > latest.end + CLOCK_TOLERANCE:
                 yield Violation("final_state_changed", f"the job had reached attempt {latest.attempt}", status)

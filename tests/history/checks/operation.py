@@ -20,7 +20,7 @@ def _is_error_expected(history, event):
         faults = history.list_faults(submitted_at, event.end, ("erase", "rollback", "destroy"))
         return any(name.startswith("agent-") for fault in faults for name in fault.targets)
     if event.error == "OutcomeUnknownError":
-        return bool(history.list_faults(event.start, event.end, ("restore",)))
+        return bool(history.list_replays(event.start, event.end))
     if event.error == "AbandonedWriteError":
         return True
     is_partial = event.kind == "read_incomplete" or (event.kind == "job_result" and event.state != "completed")

@@ -54,7 +54,7 @@ def run_admin(deployment, *arguments):
 
 def remove_markers(data_directory):
     """A reboot clears shared memory, which a power loss of only the disk and the processes does not."""
-    for directory in (data_directory, data_directory / "store"):
+    for directory in (data_directory, data_directory / "store", data_directory / "log-archive"):
         disk_marker.remove_marker(directory)
 
 

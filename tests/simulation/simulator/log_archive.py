@@ -3,8 +3,9 @@
 import itertools
 
 from costage.model.errors import CostageError, UnavailableError
-from costage.model.records import Server, ServerState
-from costage.protocol.store_api import Position
+from costage.model.records import ArchiveStatus, Server, ServerState
+from costage.protocol.log_archive import ArchiveListing
+from costage.protocol.store_api import Position, find_latest
 from costage.store.log_archive import planner
 from costage.store.log_archive.format import LogFile, Tip
 from costage.store.log_archive.planner import ArchivePlanner, CommittedDelta
@@ -24,6 +25,7 @@ class ArchiveServer(Process):
     def __init__(self, cluster, name, site):
         super().__init__(cluster, name, site)
         self.logs, self.epoch, self.sync_count, self.sync_time = {}, 0, 0, SEEK_TIME
+        self.erased_position, self.first_logs = Position(), {}
 
     def handle_start(self):
         self._fence = self.epoch, 0
@@ -32,13 +34,15 @@ class ArchiveServer(Process):
         self._fence = max(self._fence, fence)
         return list(self.logs.values())
 
-    async def change_logs(self, fence, log, expected=None):
+    async def change_logs(self, fence, log, expected=None, erased_position=None):
         """Extend the log `expected`, or else replace all logs."""
         await self.sleep(self.sync_time)
         if fence < self._fence or (expected and self.logs.get(expected.name) != expected):
             raise UnavailableError("the fence or the size is outdated")
         self._fence, self.epoch, self.sync_count = fence, fence[0], self.sync_count + 1
         self.logs = {**(self.logs if expected else {}), **({log.name: log} if log else {})}
+        self.erased_position = find_latest([self.erased_position, erased_position or Position()])
+        self.first_logs = self.first_logs or self.logs
         return log
 
 
@@ -54,6 +58,7 @@ class Leader(Process):
             cluster.records,
             cluster.deltas[-300:],
             lambda: {each.site for each in cluster.records.values()},
+            cluster.statuses[-1],
         )
         self._run_planner()
 
@@ -65,7 +70,10 @@ class Leader(Process):
         self._run_planner()
 
     def _run_planner(self):
-        for command in self.planner.take_commands(now := self.get_time()):
+        if (status := self.planner.plan_status(now := self.get_time())) != self.planner.status:
+            self.planner.add_delta(self.cluster.commit_delta(self.incarnation, status))
+            self.planner.handle_status(now, status)
+        for command in self.planner.take_commands(now):
             Task(self._run_command(command))
         while self._waiters and self._waiters[0][0] <= self.planner.archived_sequence:
             sequence, requested_at = self._waiters.pop(0)
@@ -96,7 +104,7 @@ class Leader(Process):
                     (LogFile(old.name, old.size + DELTA_SIZE * len(deltas), tip), old),
                 )
             case planner.EraseCopy():
-                handler, arguments = server.change_logs, [None]
+                handler, arguments = server.change_logs, [None, None, command.position]
         plan.handle_call(self.get_time(), name, is_running=True)
         try:
             log = await self.cluster.network.call(self, server, handler, self._fences[name], *arguments)
@@ -116,6 +124,8 @@ class ArchiveCluster:
         self.kernel = Kernel(seed)
         self.network, self.deltas, self.delays = Network(self.kernel), [], []
         self.acknowledged_sequence = self.rewrite_count = 0
+        self.statuses = [ArchiveStatus()]
+        """By sequence."""
         self.servers = {
             (name := f"{site}-{index}"): ArchiveServer(self, name, site).start()
             for site, count in server_counts.items()
@@ -133,7 +143,8 @@ class ArchiveCluster:
             is_draining = name in self.records and self.records[name].is_draining
             self.records[name] = Server(name, server.site, f"{name}:1", 1, 1.0, "", state, is_draining)
 
-    def commit_delta(self, epoch):
+    def commit_delta(self, epoch, status=None):
+        self.statuses.append(status or self.statuses[-1])
         head = self.deltas[-1].position if self.deltas else Position()
         position = Position(epoch, head.sequence + 1, self.kernel.random.randbytes(8))
         self.deltas.append(CommittedDelta(head.digest, position, b"", committed_at=self.controller.get_time()))
@@ -151,30 +162,34 @@ class ArchiveCluster:
         self.acknowledged_sequence = sequence
         self.delays.append(delay)
 
-    def recover_sequence(self, silent_names=(), erased_names=()):
+    def recover_sequence(self, silent_names=(), erased_names=(), old_names=()):
         """Return the last delta of the chain that a recovery would replay now, or None if it would wait."""
-        selector = ChainSelector({name: server.site for name, server in self.servers.items()})
+        selector, tips = ChainSelector({name: server.site for name, server in self.servers.items()}), {}
         for name, server in self.servers.items():
             if name not in silent_names:
-                selector.handle_listing(name, [] if name in erased_names else list(server.logs.values()), 1)
+                is_intact = name not in erased_names and name not in old_names
+                logs = server.logs if is_intact else server.first_logs if name in old_names else {}
+                listing = ArchiveListing([], True, 1, 0, is_intact, server.erased_position if is_intact else Position())
+                selector.handle_listing(name, listing, list(logs.values()))
+                tips |= {(name, log.name): log.tip for log in logs.values()}
         while key := selector.find_unread_log():
-            selector.handle_log(*key, self.servers[key[0]].logs[key[1]].tip)
+            selector.handle_log(*key, tips[key])
+            selector.handle_state(tips[key].position, self.statuses[tips[key].position.sequence].excluded_names)
         if selector.list_awaited_servers():
             return None
-        key = selector.get_latest_log()
-        return self.servers[key[0]].logs[key[1]].tip.position.sequence if key else 0
+        return tips[key].position.sequence if (key := selector.get_latest_log()) else 0
 
     def check_recoveries(self, sites):
-        """No acknowledged delta is lost with the disks of one of `sites`, or because any servers are silent."""
+        """No acknowledged delta is lost because any servers are silent, nor if one site's disks are old or empty."""
         generator, names = self.kernel.random, sorted(self.servers)
-        cases = [(generator.sample(names, generator.randint(0, len(names))), ()) for _ in range(3)]
+        silent_sets = [generator.sample(names, generator.randint(0, len(names))) for _ in range(3)]
+        silent_sets += [sorted(status.excluded_names) for status in set(self.statuses)]
+        cases = [(silent_names, (), ()) for silent_names in silent_sets]
         for site in sites:
             site_names = [name for name in names if self.servers[name].site == site]
-            cases += [(site_names, ()), ((), site_names)]
-        for silent_names, erased_names in cases:
-            sequence = self.recover_sequence(silent_names, erased_names)
-            if sequence is not None and sequence < self.acknowledged_sequence:
-                absent_names = silent_names or erased_names
+            cases += [(site_names, (), ()), ((), site_names, ()), (generator.choice(silent_sets[:3]), (), site_names)]
+        for case in cases:
+            if (sequence := self.recover_sequence(*case)) is not None and sequence < self.acknowledged_sequence:
                 raise InvariantError(
-                    "unarchived change", f"without {absent_names}, a recovery ends at delta {sequence}"
+                    "unarchived change", f"with silent, erased and old {case}, a recovery ends at delta {sequence}"
                 )

@@ -7,11 +7,15 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
+
 from costage.model.durable import create_directory, sync_directory, write_file
 from costage.model.errors import UnavailableError
 from costage.protocol import log_archive
 from costage.protocol.block import DiskError
 from costage.protocol.log_archive import CHUNK_SIZE, RECORD_LENGTH, ArchiveListing, Fence, StoredLog
+from costage.protocol.store_api import Position
+from costage.store.disk_marker import read_marker, remove_marker, write_marker
 
 _MAX_NAME_COUNT = 10_000
 
@@ -22,12 +26,16 @@ class ArchiveStore:
     def __init__(self, disk_directory: Path) -> None:
         self._directory = disk_directory / "log-archive"
         self._epoch_path, self._partial_path = self._directory / "epoch", self._directory / "partial"
+        self._erased_path = self._directory / "erased"
         self._lock = threading.Lock()
         self._partial_name = ""
         self._saved_epoch = 0
         with contextlib.suppress(OSError, ValueError):
             self._saved_epoch = int(self._epoch_path.read_text())
         self._fence = Fence(self._saved_epoch)
+        self._erased_position = Position()
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            self._erased_position = msgspec.json.decode(self._erased_path.read_bytes(), type=Position)
 
     def handle_request(self, request: log_archive.ArchiveRequest, piece_count: int) -> object:
         try:
@@ -45,7 +53,11 @@ class ArchiveStore:
                         self._save_epoch()
                 logs = list(map(self._describe_log, self._iterate_names(log_archive.LOG_DIRECTORY)))
                 has_files = bool(logs) or any(self._iterate_names(log_archive.SEGMENT_DIRECTORY))
-                return ArchiveListing(logs, has_files, piece_count, self._fence.epoch)
+                name, _, size = (read_marker(self._directory) or "").partition(" ")
+                is_confirmed = any(log.name == name and log.size >= int(size) for log in logs)
+                return ArchiveListing(
+                    logs, has_files, piece_count, self._fence.epoch, is_confirmed, self._erased_position
+                )
             case log_archive.ListArchiveNames(after_name):
                 names = self._iterate_names(log_archive.LOG_DIRECTORY, log_archive.SEGMENT_DIRECTORY)
                 return heapq.nsmallest(_MAX_NAME_COUNT, (name for name in names if name > after_name))
@@ -59,14 +71,25 @@ class ArchiveStore:
             case log_archive.AppendArchiveFile(fence, name, offset, data):
                 self._check_fence(fence)
                 _append_data(self._directory / name, offset, data)
-            case log_archive.DeleteArchiveFiles(fence, names):
+                if len(data) < CHUNK_SIZE:  # Otherwise the record, which brings an old copy up to date, may continue.
+                    self._mark_log(name, offset + len(data))
+            case log_archive.DeleteArchiveFiles(fence, names, erased_position):
                 self._check_fence(fence)
+                if self._erased_position.precedes(erased_position):
+                    write_file(self._erased_path, msgspec.json.encode(erased_position))
+                    self._erased_position = erased_position
                 self._partial_path.unlink(missing_ok=True)
                 for name in names:
                     (self._directory / name).unlink(missing_ok=True)
                 for directory in {(self._directory / name).parent for name in names}:
                     sync_directory(directory)
         return None
+
+    def _mark_log(self, name: str, size: int) -> None:
+        try:
+            write_marker(self._directory, f"{name} {size}")
+        except OSError:
+            remove_marker(self._directory)
 
     def _check_fence(self, fence: Fence) -> None:
         if fence < self._fence:
@@ -110,6 +133,8 @@ class ArchiveStore:
             create_directory(path.parent)
             self._partial_path.rename(path)
             sync_directory(path.parent)
+            if path.parent.name == log_archive.LOG_DIRECTORY:
+                self._mark_log(request.name, request.offset + len(request.data))
 
 
 def _append_data(path: Path, offset: int, data: bytes) -> None:

@@ -7,10 +7,12 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from costage.model.config import ServerConfig
 from costage.model.errors import CostageError, NotLeaderError, UnavailableError
-from costage.model.jobs import Job, JobStatus
-from costage.model.records import Recall
+from costage.model.jobs import Job, JobState, JobStatus
+from costage.model.records import ArchiveStatus, Recall
 from costage.model.segments import CatalogSegment
 from costage.model.state import Change, Delta
 from costage.protocol import admin_api, job_api, upload_api, user_api
@@ -36,6 +38,7 @@ from costage.transfer.pool import ConnectionPool
 
 _REPLY_TIMEOUT = 2.0
 """After this time the sender receives the cause of the delay, and repeats its request."""
+_STATUS_INTERVAL = 0.1
 _PRELOADED_DELTA_COUNT = 300
 """More than a leader commits in `SYNC_INTERVAL`, so that its successor continues the copies."""
 _UNARCHIVED_REQUESTS = (
@@ -58,9 +61,10 @@ def _needs_archive(request: BrokerRequest[Any]) -> bool:
     return isinstance(request, ChangeRequest) and not (is_staged or isinstance(request, _UNARCHIVED_REQUESTS))
 
 
-def _reports_job_end(request: BrokerRequest[Any], reply: Any) -> bool:
-    views = [reply] if isinstance(request, job_api.GetJob) else reply if isinstance(request, job_api.ListJobs) else ()
-    return any(view.state.is_final for view in views)
+def _list_final_views(request: BrokerRequest[Any], reply: Any) -> list[job_api.JobView]:
+    has_view = isinstance(request, job_api.GetJob) or isinstance(reply, job_api.JobView)
+    views = [reply] if has_view else reply if isinstance(request, job_api.ListJobs) else ()
+    return [view for view in views if view.state.is_final]
 
 
 def _list_new_segment_ids(changes: Sequence[Change]) -> list[str]:
@@ -95,6 +99,11 @@ class LogArchiver:
         self._environments: dict[bytes, bytes] = {}
         self._head = Position()
         self._requested_sequence = self._job_end_sequence = 0
+        self._completed_until = max(map(self._get_completion_time, state.job_statuses.values()), default=0.0)
+        """As of `_job_end_sequence`."""
+        self._status = state.archive_status
+        self._next_status_time = 0.0
+        self.apply_changes: Callable[[list[Change]], None] = lambda changes: None
         self._serial_numbers = itertools.count(1)
         self._fences: dict[str, Fence] = {}
         self._failing_names: set[str] = set()
@@ -105,6 +114,12 @@ class LogArchiver:
 
     def get_archived_sequence(self) -> int:
         return self._planner.archived_sequence if self._planner else 0
+
+    def _get_completion_time(self, status: JobStatus | None) -> float:
+        """Return 0 unless the job's completion acknowledges outputs."""
+        if not (status and status.state is JobState.COMPLETED and (job := self._state.jobs.get(status.job_id))):
+            return 0.0
+        return (status.ended_at or 0.0) if job.spec.output_globs or job.spec.optional_output_globs else 0.0
 
     def _add_entries(self, entries: Mapping[bytes, bytes], revision: int) -> None:
         """Archive environments with the next delta. A recovered cluster deletes those that no job needs."""
@@ -118,11 +133,16 @@ class LogArchiver:
         delta = CommittedDelta(previous.digest, position, data, self._environments, segment_ids, self._get_time())
         self._environments = {}
         (self._planner.add_delta if self._planner else self._early_deltas.append)(delta)
-        has_job_end = any(type(change) is JobStatus and change.state.is_final for change in changes)
-        if has_job_end or not self._job_end_sequence:  # An earlier term may have left one unarchived.
+        for status in (change for change in changes if type(change) is ArchiveStatus):
+            self._status = status
+            if self._planner:
+                self._planner.handle_status(self._get_time(), status)
+        ends = [change for change in changes if type(change) is JobStatus and change.state.is_final]
+        if ends or not self._job_end_sequence:  # An earlier term may have left one unarchived.
             self._job_end_sequence = position.sequence
+            self._completed_until = max([self._completed_until, *map(self._get_completion_time, ends)])
         # Nobody waits for a recall's assignment, but a recovery that lacked it would repeat the recall.
-        if has_job_end or any(type(change) is Recall and change.mover for change in changes):
+        if ends or any(type(change) is Recall and change.mover for change in changes):
             self._request_sync(position.sequence)
 
     def _request_sync(self, sequence: int) -> None:
@@ -131,14 +151,15 @@ class LogArchiver:
 
     async def wait_for_archive(self, request: BrokerRequest[Any], reply: Any) -> None:
         """Return once a recovery would find what the committed `request` has changed, or raise UnavailableError."""
+        if views := _list_final_views(request, reply):
+            times = (self._get_completion_time(self._state.job_statuses.get(view.id)) for view in views)
+            await self._wait_for_delta(
+                self._job_end_sequence, needs_two_sites=max(times) > self._status.completed_until
+            )
         if _needs_archive(request):
             await self._wait_for_delta(
                 self._head.sequence, needs_two_sites=not isinstance(request, _JOB_AND_SETTING_REQUESTS)
             )
-        elif _reports_job_end(request, reply):
-            # The end of a job acknowledges its result, but a slow disk must not make `status` fail.
-            with contextlib.suppress(UnavailableError):
-                await self._wait_for_delta(self._job_end_sequence, needs_two_sites=False)
 
     async def _wait_for_delta(self, sequence: int, *, needs_two_sites: bool) -> None:
         self._request_sync(sequence)
@@ -161,7 +182,7 @@ class LogArchiver:
         try:
             deltas = await self._read_earlier_deltas() + self._early_deltas
             self._planner = plan = ArchivePlanner(
-                self._get_time(), self._state.servers, deltas, self._list_configured_sites
+                self._get_time(), self._state.servers, deltas, self._list_configured_sites, self._status
             )
             self._early_deltas = []
             async with asyncio.TaskGroup() as tasks:
@@ -173,6 +194,7 @@ class LogArchiver:
                         tasks.create_task(self._run_command(plan, command))
                     if sequences != (plan.archived_sequence, plan.stored_sequence):
                         self._notify_waiters()
+                    self._update_status(plan, now)
                     timer = asyncio.get_running_loop().call_later(plan.get_wakeup_time() - now, self._has_work.set)
                     await self._has_work.wait()
                     timer.cancel()
@@ -181,6 +203,18 @@ class LogArchiver:
             self._notify_waiters()
             if self._snapshot_task:
                 self._snapshot_task.cancel()
+
+    def _update_status(self, plan: ArchivePlanner, now: float) -> None:
+        is_archived = plan.archived_sequence >= self._job_end_sequence
+        has_completion = is_archived and self._completed_until > plan.status.completed_until
+        if self._state.archive_status != plan.status or not (has_completion or now >= self._next_status_time):
+            return
+        status, self._next_status_time = plan.plan_status(now), now + _STATUS_INTERVAL
+        if has_completion:
+            status = replace(status, completed_until=self._completed_until)
+        if status != plan.status:
+            with contextlib.suppress(NotLeaderError):
+                self.apply_changes([status])
 
     def _notify_waiters(self) -> None:
         self._has_progress.set()
@@ -226,7 +260,7 @@ class LogArchiver:
                     log_file = await self._copies.extend_copy(client, command.log, command.deltas)
                     self._failing_names.discard(name)
                 case planner.EraseCopy():
-                    await self._copies.erase_copy(client)
+                    await self._copies.erase_copy(client, command.position)
                     has_files = False
         except CostageError as error:
             if name not in self._failing_names and not isinstance(command, planner.InspectCopy):

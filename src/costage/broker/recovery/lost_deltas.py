@@ -19,11 +19,10 @@ from costage.store.log_archive.format import Chain
 from costage.store.log_archive.reader import ArchiveReader
 from costage.store.log_writer import LogWriter
 from costage.store.recovery import fail_unfinished_jobs
+from costage.store.witnesses import find_archived_position
 from costage.transfer.pool import ConnectionPool
 
 _RETRY_INTERVAL = 0.25
-_MAX_PEER_LAG = 15.0
-"""A peer that is one idle delta behind the archive still shows that this is no old copy, and that jobs are running."""
 
 _Result = TypeVar("_Result")
 
@@ -45,20 +44,31 @@ class DeltaRecovery:
 
     async def recover_deltas(self, pool: ConnectionPool, content_key: bytes) -> None:
         follower, writer = self._follower, self._writer
-        peer, archived_position, has_witness = await self._election.find_latest_positions()
+        peer, (archived_position, has_witness_quorum) = await self._election.find_latest_positions()
         if peer:
             await follower.load_from_peer(peer)
         # All disks of etcd and the agents may be old, as after a restore of their virtual machines.
-        if writer.head.sequence and not (has_witness or archived_position.sequence or follower.is_etcd_behind):
+        if writer.head.sequence and not (has_witness_quorum or follower.is_etcd_behind):
             archived_position = await self._wait_for_servers(pool, content_key, self._find_position)
         # An empty log is no proof of a new cluster: the block servers may have outlived all control state.
         if follower.is_etcd_behind or not writer.head.sequence or writer.head.precedes(archived_position):
-            await self._rewrite_from_archive(pool, content_key)
+            await self._rewrite_from_archive(pool, content_key, has_witness_quorum)
         elif not writer.can_extend_checkpoint():
             await writer.rewrite_state(StateSource.CONFIRMED)
         follower.is_witness = True
 
-    async def _rewrite_from_archive(self, pool: ConnectionPool, content_key: bytes) -> None:
+    async def check_head(self, pool: ConnectionPool, content_key: bytes) -> None:
+        """After a lapse of the lease, end the term if a peer or the archive has a later delta than etcd."""
+        peer, (position, has_witness_quorum) = await self._election.find_latest_positions()
+        if not (peer or has_witness_quorum):
+            position = await self._wait_for_servers(pool, content_key, self._find_position)
+        if peer or self._writer.head.precedes(position):
+            raise NotLeaderError(f"etcd has lost the successor of delta {self._writer.head.sequence}")
+
+    async def _find_position(self, reader: ArchiveReader) -> Position:
+        return await find_archived_position(reader, self._follower.logged)
+
+    async def _rewrite_from_archive(self, pool: ConnectionPool, content_key: bytes, has_witness_quorum: bool) -> None:
         follower = self._follower
         chain, has_pieces, epoch = await self._wait_for_servers(pool, content_key, self._fetch_chain)
         if epoch > self._writer.epoch:
@@ -67,10 +77,10 @@ class DeltaRecovery:
         source = StateSource.CONFIRMED if chain else StateSource.UNCONFIRMED
         if chain and follower.logged.position.precedes(chain.tip.position):
             _logger.info("loading the control state at delta %d from the log archive", chain.tip.position.sequence)
-            peer_time = follower.state.time
             await follower.load_image(chain.image)
-            if follower.state.time > peer_time + _MAX_PEER_LAG:
-                source = StateSource.UNCONFIRMED
+            # A witness may lag behind the archive, but it knows each job that it has launched.
+            if not has_witness_quorum:
+                source = StateSource.ARCHIVE
                 fail_unfinished_jobs(follower.state, "an archived log")
         if follower.state.sequence:
             sequences = self._writer.head.sequence, follower.state.sequence
@@ -96,15 +106,10 @@ class DeltaRecovery:
                 self._follower.recovery_obstacle = ""
                 return result
 
-    async def _find_position(self, reader: ArchiveReader) -> Position:
-        """A server that has never answered an agent is asked, but not awaited."""
-        return await reader.find_position(
-            {name for name, each in self._follower.state.servers.items() if not each.disk_id}
-        )
-
     async def _fetch_chain(self, reader: ArchiveReader) -> tuple[Chain | None, bool, int]:
         """Return the latest chain, whose segments are then here; whether a server has a piece; and the lowest epoch."""
-        chain = await reader.find_chain(Fence(self._writer.epoch))
+        position, status = self._follower.logged.position, self._follower.state.archive_status
+        chain = await reader.find_chain(Fence(self._writer.epoch), position, status.excluded_names)
         if chain:
             await self._fetch_segments(reader, chain)
         return chain, reader.has_pieces, max(reader.highest_epoch, chain.tip.position.epoch + 1 if chain else 0)

@@ -235,11 +235,12 @@ class RecallDispatcher:
         )
 
     def _assign_queue(self, now: float, mover: str, queue: CartridgeQueue) -> None:
-        recovered_at = self._context.state.recovered_at
+        # Only a mover's own ledger shows a recall that the state lacks, and only to that mover.
+        gaps = self._context.state.history_gaps.values() if len(self._context.config.movers) > 1 else ()
+        recovered_at = max((gap.ended_at for gap in gaps if gap.lacks_recalls), default=0.0)
         for file_id in [key for key, file in queue.files.items() if self._eligibility.is_eligible(now, mover, file)]:
             recall = self._recalls[file_id]
             if recall.mover is None and (recall.cause or file_id not in self._stager.withdrawn_ids):
-                # The state may lack an earlier recall.
                 may_repeat = recall.requested_at < recovered_at + self._context.config.recall_window
                 failed_recall = self._context.state.failed_recalls.get(file_id)
                 cause = recall.cause or (failed_recall.cause if failed_recall else None)

@@ -12,6 +12,7 @@ from costage.protocol import log_archive
 from costage.protocol.block import Operation
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.log_archive import CHUNK_SIZE, ArchiveListing, Fence
+from costage.protocol.store_api import Position
 from costage.protocol.tls import create_client_context
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.pool import ConnectionPool
@@ -72,7 +73,8 @@ class ArchiveClient:
             chunk = data[offset : offset + CHUNK_SIZE]
             await self._send_change(log_archive.AppendArchiveFile, name, size + offset, chunk)
 
-    async def delete_files(self, names: Sequence[str]) -> None:
+    async def delete_files(self, names: Sequence[str], erased_position: Position | None = None) -> None:
         """Delete in the order of `names`."""
         for start in range(0, len(names), _MAX_DELETION_COUNT):
-            await self._send_change(log_archive.DeleteArchiveFiles, list(names[start : start + _MAX_DELETION_COUNT]))
+            batch = list(names[start : start + _MAX_DELETION_COUNT])
+            await self._send_change(log_archive.DeleteArchiveFiles, batch, erased_position or Position())

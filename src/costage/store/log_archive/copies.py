@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from costage.model.errors import IntegrityError, UnavailableError
 from costage.model.segments import Archival, CatalogSegment
+from costage.model.state import Change, ClusterState
 from costage.protocol.log_archive import CHUNK_SIZE
 from costage.protocol.store_api import Position
 from costage.store import log
@@ -34,16 +35,20 @@ class Snapshot(NamedTuple):
     time: float
 
 
-def list_segment_ids(image: log.Image) -> list[str]:
-    """Return the segments that `image` names, without the cost of loading its other tables."""
-    pages = {name: data for name, data in image.pages.items() if name.startswith(f"{CatalogSegment.__name__}/")}
+def load_table(image: log.Image, record_type: type[Change]) -> ClusterState:
+    """Return a state with one table of `image`, without the cost of loading the others."""
+    pages = {name: data for name, data in image.pages.items() if name.startswith(f"{record_type.__name__}/")}
     state = log.load_image(log.Image(image.checkpoint, pages, [])).state
     for data in image.entries:
         for change in decode_value(data, log.LogEntry).delta.changes:
-            is_removal = isinstance(change, Archival) and change.record_type == CatalogSegment.__name__
-            if is_removal or isinstance(change, CatalogSegment):
+            is_removal = isinstance(change, Archival) and change.record_type == record_type.__name__
+            if is_removal or isinstance(change, record_type):
                 state.apply(change)
-    return [*state.segments, *image.checkpoint.page_segments.values()]
+    return state
+
+
+def list_segment_ids(image: log.Image) -> list[str]:
+    return [*load_table(image, CatalogSegment).segments, *image.checkpoint.page_segments.values()]
 
 
 class CopyWriter:
@@ -99,8 +104,8 @@ class CopyWriter:
             size += len(data)
         return LogFile(log_file.name, size, tip)
 
-    async def erase_copy(self, client: ArchiveClient) -> None:
-        await self._delete_files(client, await client.list_names())
+    async def erase_copy(self, client: ArchiveClient, position: Position | None = None) -> None:
+        await self._delete_files(client, await client.list_names(), position)
 
     async def _write_segments(self, client: ArchiveClient, segment_ids: Iterable[str]) -> bool:
         """Return False if one was not available. That must not stop the archiving of every later change."""
@@ -116,10 +121,13 @@ class CopyWriter:
                 await client.write_file(get_segment_name(self._history_id, segment_id), data)
         return is_complete
 
-    async def _delete_files(self, client: ArchiveClient, names: Iterable[str]) -> None:
+    async def _delete_files(
+        self, client: ArchiveClient, names: Iterable[str], erased_position: Position | None = None
+    ) -> None:
         """Logs go first, so that none remains without its segments."""
         is_any_unused = not self._keeps_other_histories()
-        await client.delete_files(sorted(each for each in names if is_any_unused or self._is_own_file(each)))
+        unused_names = sorted(each for each in names if is_any_unused or self._is_own_file(each))
+        await client.delete_files(unused_names, erased_position)
 
     def _is_own_file(self, name: str) -> bool:
         return parse_history_id(name) == self._history_id

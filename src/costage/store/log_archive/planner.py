@@ -1,6 +1,7 @@
 """The sans-I/O state machine that decides which servers get the log, when, and which deltas count as archived.
 
-A server counts only for a complete copy: an image, every later delta, and the segments that they name.
+A server counts only for a complete copy: an image, every later delta, and the segments that they name. A recovery
+does not wait for the servers that its state excludes, so those count again only once other servers have stored that.
 """
 
 import itertools
@@ -10,10 +11,13 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from costage.model.placement import OUTPUT_SITE_COUNT, accepts_replicas
-from costage.model.records import Server
+from costage.model.records import ArchiveStatus, Server
 from costage.protocol.store_api import Position
 from costage.store.log_archive.format import LogFile
+from costage.store.log_archive.selection import count_readmission_sites
 
 COPIES_PER_SITE = 2
 SYNC_INTERVAL = 2.0
@@ -61,6 +65,7 @@ class ExtendCopy(NamedTuple):
 
 class EraseCopy(NamedTuple):
     server: Server
+    position: Position
 
 
 Command = InspectCopy | RewriteCopy | ExtendCopy | EraseCopy
@@ -95,12 +100,17 @@ class ArchivePlanner:
         servers: Mapping[str, Server],
         deltas: Sequence[CommittedDelta],
         list_configured_sites: Callable[[], set[str]],
+        status: ArchiveStatus,
     ) -> None:
         """`deltas` are the latest ones, at least one. `servers` is the state's table, and may change."""
         self.archived_sequence = 0
         """Synced at two sites, or at two servers of a cluster with one site."""
         self.stored_sequence = 0
         """The same, unless the servers of at most one site answer. It is then what those servers have synced."""
+        self.status = status
+        """The latest committed one."""
+        self._return_sequence = deltas[-1].position.sequence
+        """Of a delta in which none of the returning servers is excluded."""
         self._servers = servers
         self._list_configured_sites = list_configured_sites
         self._deltas = deque(deltas)
@@ -121,6 +131,41 @@ class ArchivePlanner:
             self._retained_size -= len(deltas.popleft().data)
         deltas.append(delta)
         self._retained_size += len(delta.data)
+
+    def handle_status(self, now: float, status: ArchiveStatus) -> None:
+        """Call this after `add_delta` of the delta that has `status`."""
+        if status.returning_names - self.status.returning_names:
+            self._return_sequence = self._deltas[-1].position.sequence
+            self.request_sync(now, self._return_sequence)
+        self.status, self._next_selection_time = status, now
+
+    def plan_status(self, now: float) -> ArchiveStatus:
+        """Return the record to commit, if it differs from `status`. At most one may be uncommitted."""
+        old, sequences = self.status, self._collect_site_sequences(self._is_voter)
+        # Each site keeps a voter with a copy, which can store the return of the others.
+        covered_sites = self._collect_site_sequences(
+            lambda name: self._is_voter(name) and self._servers[name].is_reachable
+        )
+        excluded_names = frozenset(
+            name
+            for name, server in self._servers.items()
+            if not server.is_reachable
+            and (server.site in covered_sites or (name in old.excluded_names and not self._is_responsive(now, name)))
+        )
+        returning_names = old.excluded_names | old.returning_names
+        site_count = sum(max(each) >= self._return_sequence for each in sequences.values())
+        if old.returning_names and site_count >= count_readmission_sites(len(self._list_configured_sites())):
+            returning_names = old.excluded_names
+        return replace(old, excluded_names=excluded_names, returning_names=returning_names - excluded_names)
+
+    def _is_voter(self, name: str) -> bool:
+        return name not in self.status.excluded_names and name not in self.status.returning_names
+
+    def _is_responsive(self, now: float, name: str) -> bool:
+        return name in self._copies and self._copies[name].is_inspected and not self._copies[name].is_overdue(now)
+
+    def _get_demerits(self, server: Server) -> tuple[bool, bool]:
+        return not self._is_voter(server.name), not accepts_replicas(server)
 
     def request_sync(self, now: float, sequence: int) -> None:
         if sequence > (self._requests[-1][0] if self._requests else self.archived_sequence):
@@ -152,7 +197,7 @@ class ArchivePlanner:
         self._failure_times[name], self._next_selection_time = now, now
 
     def list_lagging_sites(self, sequence: int) -> list[str]:
-        sequences = self._collect_site_sequences()
+        sequences = self._collect_site_sequences(self._is_voter)
         return sorted(site for site in self._sites if max(sequences[site], default=0) < sequence)
 
     def get_wakeup_time(self) -> float:
@@ -198,14 +243,14 @@ class ArchivePlanner:
         def get_rank(server: Server) -> tuple[object, ...]:
             shares_host = any(server.failure_domain == other.failure_domain for other in responsive)
             failed_at = self._failure_times.get(server.name, -math.inf)
-            return not accepts_replicas(server), failed_at, not server.is_reachable, shares_host, server.name
+            return self._get_demerits(server), failed_at, not server.is_reachable, shares_host, server.name
 
         candidates = [server for server in self._sites[site] if server.name not in self._copies]
-        if sum(map(accepts_replicas, responsive)) >= COPIES_PER_SITE:
+        if sum(not any(self._get_demerits(each)) for each in responsive) >= COPIES_PER_SITE:
             candidates = [server for server in candidates if server.name in self._holder_names]
         for server in sorted(candidates, key=get_rank):
             idle_time = now - self._failure_times.get(server.name, -math.inf)
-            count = sum(map(accepts_replicas, responsive)) if accepts_replicas(server) else len(responsive)
+            count = sum(self._get_demerits(each) <= self._get_demerits(server) for each in responsive)
             needs_cleanup = server.name in self._holder_names and server.is_reachable and idle_time > _CLEANUP_DELAY
             if needs_cleanup or (count < COPIES_PER_SITE and idle_time > _RETRY_DELAY):
                 self._copies[server.name] = _Copy(server.name)
@@ -218,7 +263,7 @@ class ArchivePlanner:
         def get_rank(copy: _Copy) -> tuple[object, ...]:
             server, is_filled = self._servers[copy.name], self._is_current(copy) or type(copy.command) is RewriteCopy
             history = copy.overdue_at, self._failure_times.get(copy.name, -math.inf)
-            return not accepts_replicas(server), not is_filled, server.failure_domain in hosts, history, copy.name
+            return self._get_demerits(server), not is_filled, server.failure_domain in hosts, history, copy.name
 
         candidates = [copy for copy in copies if copy.is_inspected and not copy.is_overdue(now)]
         for _ in range(min(COPIES_PER_SITE, len(candidates))):
@@ -231,10 +276,10 @@ class ArchivePlanner:
             elif copy in candidates and not (copy.command or copy.name in self._holder_names):
                 del self._copies[copy.name]
 
-    def _collect_site_sequences(self) -> defaultdict[str, list[int]]:
+    def _collect_site_sequences(self, is_included: Callable[[str], bool]) -> defaultdict[str, list[int]]:
         sequences = defaultdict(list)
         for copy in filter(self._is_current, self._copies.values()):
-            if not isinstance(copy.command, EraseCopy):
+            if is_included(copy.name) and not isinstance(copy.command, EraseCopy):
                 sequences[self._servers[copy.name].site].append(copy.position.sequence)
         return sequences
 
@@ -247,18 +292,23 @@ class ArchivePlanner:
         return server.is_reachable
 
     def _advance_sequences(self, now: float) -> None:
-        sequences, head = self._collect_site_sequences(), self._deltas[-1].position.sequence
-        archived = sorted(map(max, sequences.values()), reverse=True)[OUTPUT_SITE_COUNT - 1 :][:1]
         answering_sites = [
             site for site, servers in self._sites.items() if any(self._is_answering(now, each) for each in servers)
         ]
-        stored = []
-        if len(answering_sites) < OUTPUT_SITE_COUNT:
-            servers = [server for site in answering_sites for server in self._sites[site]]
-            count = min(COPIES_PER_SITE, sum(self._is_answering(now, server) for server in servers))
-            stored = sorted(sequences[answering_sites[0]], reverse=True)[count - 1 :][:1] if count else [head]
-            # A recovery asks the configured servers, so a site that is only drained or lost still counts.
-            archived += stored if count and self._list_configured_sites() <= set(answering_sites) else []
+
+        def find_sequences(is_included: Callable[[str], bool], accepts_one_site: bool) -> list[int]:
+            sequences = self._collect_site_sequences(is_included)
+            found = sorted(map(max, sequences.values()), reverse=True)[OUTPUT_SITE_COUNT - 1 :][:1]
+            if accepts_one_site and len(answering_sites) == 1:
+                servers = [each for each in self._sites[answering_sites[0]] if is_included(each.name)]
+                count = min(COPIES_PER_SITE, sum(self._is_answering(now, server) for server in servers))
+                found += sorted(sequences[answering_sites[0]], reverse=True)[count - 1 : count]
+            return found
+
+        # A recovery asks the configured servers, so a site that is only drained or lost still counts.
+        is_only_site = len(answering_sites) == 1 and self._list_configured_sites() <= set(answering_sites)
+        archived = find_sequences(self._is_voter, is_only_site)
+        stored = find_sequences(lambda name: True, True) if answering_sites else [self._deltas[-1].position.sequence]
         self.archived_sequence = max([self.archived_sequence, *archived])
         self.stored_sequence = max([self.stored_sequence, self.archived_sequence, *stored])
         while self._requests and self._requests[0][0] <= self.archived_sequence:
@@ -271,7 +321,8 @@ class ArchivePlanner:
             return set()
         fastest: dict[str, _Copy] = {}
         for copy in sorted(filter(self._is_current, self._copies.values()), key=lambda copy: copy.latency):
-            if not (copy.is_overdue(now) or isinstance(copy.command, RewriteCopy | EraseCopy)):
+            is_busy = copy.is_overdue(now) or isinstance(copy.command, RewriteCopy | EraseCopy)
+            if self._is_voter(copy.name) and not is_busy:
                 fastest.setdefault(self._servers[copy.name].site, copy)
         primaries = list(fastest.values())[:OUTPUT_SITE_COUNT]
         if len(primaries) == OUTPUT_SITE_COUNT:
@@ -292,7 +343,7 @@ class ArchivePlanner:
             if sum(not copy.position.sequence > each.position.sequence for each in targets) == COPIES_PER_SITE or (
                 len(targets) == COPIES_PER_SITE and not self._is_current(copy)
             ):
-                return EraseCopy(server)
+                return EraseCopy(server, copy.position)
         if not (copy.log and copy.log.tip and self._is_current(copy)):
             # A server that has yet to answer may have a copy, which spares the transfer.
             is_surveyed = all(other.is_inspected or other.is_overdue(now) for other in others)

@@ -2,14 +2,16 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from costage.model.errors import CostageError, ProtocolError, UnavailableError
+from costage.model.records import ArchiveStatus
 from costage.model.segments import Segment
 from costage.protocol.log_archive import ArchiveListing, Fence
 from costage.protocol.store_api import Position, find_latest
 from costage.store.codec import decode_value
 from costage.store.log_archive.client import ArchiveClient
+from costage.store.log_archive.copies import load_table
 from costage.store.log_archive.format import ArchiveCodec, Chain, get_segment_name, parse_history_id
 from costage.store.log_archive.selection import ChainSelector
 from costage.store.segment_store import compute_segment_id
@@ -66,31 +68,57 @@ class ArchiveReader:
                 _logger.debug("cannot list the archived logs of %s: %s", server.name, error)
             else:
                 logs = list(map(self._codec.describe_log, listing.logs))
-                self._selector.handle_listing(server.name, logs, listing.piece_count)
+                self._selector.handle_listing(server.name, listing, logs)
                 self.highest_epoch = max(self.highest_epoch, listing.epoch)
 
         await asyncio.gather(*map(list_logs, self._servers.values()))
         return self._selector.get_site_positions()
 
-    async def find_position(self, unused_names: set[str]) -> Position:
-        """Return the latest position that any answering copy has. Unlike a replay, that needs only one of them."""
-        positions = await self.list_positions(_POSITION_TIMEOUT)
-        _require_servers(sorted(set(self._selector.list_possible_holders()) - unused_names - self._outdated_names))
-        return find_latest(positions.values())
+    async def find_position(
+        self, position: Position, excluded_names: Collection[str], unused_names: set[str]
+    ) -> Position:
+        """Return the latest position of any copy. That needs a quorum only if it does not follow `position`.
 
-    async def find_chain(self, fence: Fence | None = None) -> Chain | None:
-        """Return the latest chain with all pages of its image, or None if the archive is empty."""
+        `excluded_names` are those of the state at `position`. `unused_names` have never answered an agent.
+        """
+        selector = self._selector
+        selector.handle_state(position, excluded_names)
+        await self.list_positions(_POSITION_TIMEOUT)
+        while key := selector.find_torn_log():
+            await self._read_log(*key)
+        if not position.precedes(latest := find_latest(selector.get_site_positions().values())):
+            if selector.list_holders():
+                _require_servers(selector.list_awaited_servers())
+            else:  # The state of an earlier release has pieces, but no archive yet.
+                _require_servers(sorted(set(selector.list_possible_holders()) - unused_names - self._outdated_names))
+        return latest
+
+    async def find_chain(
+        self, fence: Fence | None = None, position: Position | None = None, excluded_names: Collection[str] = ()
+    ) -> Chain | None:
+        """Return the latest chain with all pages of its image, or None if the archive is empty.
+
+        `position` and `excluded_names` are those of the caller's own state.
+        """
         selector, chains = self._selector, {}
+        selector.handle_state(position or Position(), excluded_names)
         await self.list_positions(_LISTING_TIMEOUT, fence)
-        while not (names := selector.list_awaited_servers()) and (key := selector.find_unread_log()):
-            chains[key] = chain = await self._load_chain(*key)
-            selector.handle_log(*key, chain.tip if chain else None)
+        while key := selector.find_unread_log():
+            chains[key] = await self._read_log(*key)
             chains = {key: each for key, each in chains.items() if key == selector.get_latest_log(only_read=True)}
-        _require_servers(names)
+        _require_servers(selector.list_awaited_servers())
         if (key := selector.get_latest_log()) is None:
             return None
         self._select_source(*key)
         return chains[key]
+
+    async def _read_log(self, server_name: str, log_name: str) -> Chain | None:
+        chain = await self._load_chain(server_name, log_name)
+        self._selector.handle_log(server_name, log_name, chain.tip if chain else None)
+        if chain:
+            state = await asyncio.to_thread(load_table, chain.image, ArchiveStatus)
+            self._selector.handle_state(chain.tip.position, state.archive_status.excluded_names)
+        return chain
 
     def _select_source(self, server_name: str, log_name: str) -> None:
         self._history_id = parse_history_id(log_name)
