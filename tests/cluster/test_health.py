@@ -141,13 +141,13 @@ def test_page_shows_a_slow_disk_a_partition_and_a_job_that_stopped_reading(testb
             wait_for_page(links=r"archive → east [\d.]+ MB/s")
             wait_for_page(problems="server-east-0 is slow", sites=r"east .* [1-9]\d*% server-east-0")
             wait_for_page(rates=r"100 kB/s [\d.]+ MB/s [1-9]\d*%")
-            for index in range(12):
+            for index in range(22):
                 client.submit("/data/run", ["true"], name=f"queued-{index}-with-a-long-name", **options)
             (tmp_path / "stop").touch()
             testbed.faults.partition_network("west")
             wait_for_page(
                 problems="(?s)site west is down or cut off.*etcd-west is down.*the agent of west is unreachable",
-                queue="(?s)the first 10.*queued-0-.*queued-1-",
+                queue="(?s)1 to 20 Next.*queued-0-.*queued-1-",
                 rates="100 kB/s 0 B/s 0%",
                 links="east → west unknown",
             )
@@ -159,12 +159,17 @@ def test_page_shows_a_slow_disk_a_partition_and_a_job_that_stopped_reading(testb
             testbed.faults.heal_network()
 
             browser.get(f"{url}status?user=other#queue")
-            assert "No job waits" in read_sections(browser)["queue"]
+            assert "No job has the id, name, label or user" in read_sections(browser)["search"]
             loaded_at = browser.execute_script("return performance.timeOrigin")
             wait_until(lambda: browser.execute_script("return performance.timeOrigin") > loaded_at, 60, 0.5)
 
             browser.get(f"https://{testbed.get_process('gateway-east').address}/data/?authz=Bearer%20{token}")
             browser.find_element("link text", "run/").click()
             wait_until(lambda: len(browser.find_elements("tag name", "li")) == 24)
+            assert re.fullmatch(r"0\s4.19 MB, .*tape", browser.find_element("tag name", "li").text)
+            browser.find_element("link text", "Parent directory").click()
+            wait_until(lambda: browser.find_elements("link text", "run/"))
+            browser.get(f"https://{testbed.get_process('gateway-east').address}/data/missing?authz=Bearer%20{token}")
+            assert re.fullmatch(r"[^{]*/data/missing[^}]*", browser.find_element("tag name", "body").text)
 
     testbed.run_function("east", watch_page)

@@ -1,5 +1,6 @@
 """The metrics and the status page, as Prometheus and a browser see them."""
 
+import html
 import re
 import ssl
 import subprocess
@@ -131,6 +132,42 @@ def test_browser_shows_the_status_page(testbed):
     assert "archive → east" in texts["links"]
     assert "server-archive-1" in texts["problems"]
     assert MARKUP_CARTRIDGE in texts["drives"] and image_count == 0
+
+
+def fetch_page_text(testbed, path, user="demo"):
+    status, text = fetch_url(testbed, path, testbed.issue_token(Identity(user)))
+    assert status == 200, text
+    return " ".join(html.unescape(re.sub(r"(?s)<style>.*</style>|<[^>]*>", " ", text)).split())
+
+
+def test_page_finds_any_job_and_shows_why_it_ended(testbed):
+    def submit_and_cancel_jobs():
+        client, options = costage.Client(), {"site": "east", "workers": 24, "rate": "1MB/s", "label": "many"}
+        jobs = [client.submit("/data/run", ["true"], name=f"skim-{index}", **options) for index in range(23)]
+        page_texts = [fetch_page_text(testbed, f"/status?search=many&queue={offset}") for offset in (0, 20)]
+        for job in reversed(jobs):
+            job.cancel()
+        return jobs[7].id, page_texts
+
+    job_id, (first_page, second_page) = testbed.run_function("east", submit_and_cancel_jobs)
+    assert "1 to 20 Next" in first_page and "21 to 23 of 23 Previous" in second_page
+    assert len(set(re.findall(r"skim-\d+", first_page + second_page))) == 23
+    assert "reader" not in first_page
+    assert re.search(
+        r"Ended 1 to 20 Next .* Reason \d+ skim-0 .* cancelled by demo", fetch_page_text(testbed, "/status")
+    )
+    for search in (job_id, "skim-7"):
+        assert set(re.findall(r"skim-\d+", fetch_page_text(testbed, f"/status?search={search}"))) == {"skim-7"}
+    assert "cancelled by" not in fetch_page_text(testbed, "/status?search=many", "other")
+    assert "or user “<b>”" in fetch_page_text(testbed, "/status?search=%3Cb%3E")
+    assert fetch_url(testbed, "/status?queue=-1", testbed.issue_token(Identity("demo")))[0] == 400
+
+
+def test_job_page_shows_each_worker_only_to_its_owner(testbed):
+    pattern = r"0 running [\d.]+ [kM]B [\d.]+ [kM]B/s \d+% .* 1 running [\d.]+ [kM]B [\d.]+ [kM]B/s"
+    wait_until(lambda: re.search(pattern, fetch_page_text(testbed, "/status/reader")), interval=0.5)
+    assert fetch_url(testbed, "/status/1", testbed.issue_token(Identity("other")))[0] == 403
+    assert fetch_url(testbed, "/status/999", testbed.issue_token(Identity("demo")))[0] == 404
 
 
 def test_metrics_count_cache_hits_and_every_file_that_waits_for_tape(testbed):

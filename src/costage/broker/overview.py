@@ -10,6 +10,7 @@ from costage.broker.indexes import StateIndexes
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.storage.durability import OutputRepairer, get_output_allowance
 from costage.broker.storage.maintenance import count_unreadable_replicas
+from costage.broker.timers import SILENCE_TIMEOUT
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState, JobStatus
 from costage.model.records import RecallCompletion
@@ -88,6 +89,7 @@ class OverviewBuilder:
         queued_jobs = (state.jobs[status.job_id] for status in statuses if status.state is JobState.QUEUED)
         return Overview(
             epoch=state.epoch,
+            is_new_term=now < self._context.started_at + SILENCE_TIMEOUT,
             started_at=self._context.started_at,
             sites=[
                 SiteOverview(

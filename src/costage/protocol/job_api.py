@@ -93,7 +93,11 @@ class ListJobs(BrokerRequest[list[JobView]], frozen=True):
     include_finished: bool = False
     limit: int = 1000
     is_by_start: bool = False
-    """Select and order the jobs by their estimated start, instead of selecting the newest."""
+    """Select and order the jobs by their estimated start, or latest end, instead of selecting the newest."""
+    search: str = ""
+    """A job's id, name, label or user."""
+    offset: int = 0
+    """With `is_by_start`, how many jobs to skip."""
 
 
 class JobChangeRequest(ChangeRequest[ReplyT], frozen=True):

@@ -75,6 +75,8 @@ class Overview(msgspec.Struct, frozen=True):
     cached_input_size: int
     """The part of `input_size` that was not the first use of a recall."""
     under_replicated_output_count: int
+    is_new_term: bool = False
+    """The broker has been active for too short a time to have every service's report."""
 
 
 class GetOverview(BrokerRequest[Overview], frozen=True):
@@ -136,6 +138,8 @@ class Problem(NamedTuple):
     severity: Severity = Severity.WARNING
     is_notice: bool = False
     """Nothing is impaired, so it leaves the exit status of `admin status` at 0."""
+    is_missing_report: bool = False
+    """It holds for every service until a new active broker has its report."""
 
 
 class Health(msgspec.Struct, frozen=True):

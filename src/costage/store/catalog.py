@@ -46,6 +46,7 @@ CREATE TABLE IF NOT EXISTS jobs (
 );
 CREATE INDEX IF NOT EXISTS jobs_by_user ON jobs (user);
 CREATE INDEX IF NOT EXISTS jobs_by_name ON jobs (user, name) WHERE name IS NOT NULL;
+CREATE INDEX IF NOT EXISTS jobs_by_name_alone ON jobs (name) WHERE name IS NOT NULL;
 CREATE INDEX IF NOT EXISTS jobs_by_state ON jobs (state);
 CREATE INDEX IF NOT EXISTS jobs_by_user_and_state ON jobs (user, state);
 CREATE INDEX IF NOT EXISTS jobs_by_label ON jobs (label) WHERE label IS NOT NULL;
@@ -305,13 +306,16 @@ class Catalog:
         return [job_id for (job_id,) in rows]
 
     def list_jobs(
-        self, user: str | None, label: str | None, states: Sequence[JobState], limit: int
+        self, user: str | None, label: str | None, states: Sequence[JobState], limit: int, search: str = ""
     ) -> list[FinishedJob]:
         """Return the newest jobs that match every filter that is given."""
         filters = {"user = ?": user, "label = ?": label, f"state {_IN_LIST}": _encode_list(states) if states else None}
         given = {condition: value for condition, value in filters.items() if value is not None}
         condition = " AND ".join(given) or "TRUE"
-        return self._select_jobs(f"{condition} ORDER BY job_id DESC LIMIT ?", *given.values(), max(limit, 0))
+        if search:
+            condition += " AND (job_id = ? OR name = ? OR label = ? OR user = ?)"
+        values = *given.values(), *[search] * (4 if search else 0)
+        return self._select_jobs(f"{condition} ORDER BY job_id DESC LIMIT ?", *values, max(limit, 0))
 
 
 def find_obsolete_segments(

@@ -3,14 +3,11 @@
 import asyncio
 import contextvars
 import email.utils
-import html
-import posixpath
 import secrets
 import time
 from collections.abc import Callable, Generator
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache, partial
-from urllib.parse import quote
 
 from aiohttp import web
 
@@ -18,7 +15,7 @@ from costage.access.batches import count_download, get_batch_size, is_sole_downl
 from costage.access.entries import get_change_time
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.access.gateway.digests import format_digest_headers
-from costage.access.gateway.listings import send_listing
+from costage.access.gateway.index_page import send_index
 from costage.access.gateway.preconditions import check_preconditions, format_etag
 from costage.access.gateway.ranges import format_content_range, parse_ranges
 from costage.access.gateway.tls_transport import TlsTransport
@@ -63,7 +60,7 @@ async def _send_path(request: web.Request) -> web.StreamResponse:
     while True:
         entry = await _stat_path(request, path)
         if entry.is_directory:
-            return await _send_index(request, path)
+            return await send_index(request, path)
         response = web.StreamResponse(headers=_describe_file(entry))
         parts, trailer = _plan_body(response, _select_ranges(request, entry), entry.size)
         if request.method == "HEAD":
@@ -220,17 +217,3 @@ async def _wait_for_recall(client: Client, path: str) -> None:
     request = LocateFiles([path], client.session.site, should_stage=True, wait_seconds=_RECALL_POLL_TIME)
     while (await run_query(lambda: client.session.call(request))).files[0].wait_reason:
         pass
-
-
-def _format_link(query: str, entry: Entry) -> str:
-    suffix = "/" * entry.is_directory
-    target = html.escape(f"{quote(entry.path)}{suffix}?{query}".removesuffix("?"))
-    return f'<li><a href="{target}">{html.escape(posixpath.basename(entry.path))}{suffix}</a></li>\n'
-
-
-async def _send_index(request: web.Request, path: str) -> web.StreamResponse:
-    """The links keep the query, in which a browser sends its token."""
-    format_link = partial(_format_link, request.rel_url.raw_query_string)
-    response = web.StreamResponse(headers={"Content-Type": "text/html; charset=utf-8", "Cache-Control": "no-store"})
-    header = f"<!DOCTYPE html>\n<title>{html.escape(path)}</title>\n<ul>\n"
-    return await send_listing(request, response, header, format_link, "</ul>\n")

@@ -46,11 +46,14 @@ async def _report_errors(request: web.Request, handler: Handler) -> web.StreamRe
             _logger.error("%s %s failed in mid-body: %s", request.method, request.path, error)
             request.transport.abort()
         status = get_http_status(error)
+        headers = {"WWW-Authenticate": "Bearer"} if status == 401 else {}
+        if request.headers.get("Accept", "").startswith("text/html"):
+            return web.Response(status=status, text=f"{error}\n", headers=headers)
         return web.json_response(
             {"status": status, "title": type(error).__name__, "detail": str(error)},
             status=status,
             content_type="application/problem+json",
-            headers={"WWW-Authenticate": "Bearer"} if status == 401 else {},
+            headers=headers,
         )
 
 

@@ -3,8 +3,10 @@
 import asyncio
 import base64
 import hashlib
+import re
 import time
 from collections.abc import Callable
+from urllib.parse import urlencode
 
 from aiohttp import BasicAuth, web
 from msgspec.structs import replace
@@ -12,20 +14,31 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from costage.agent.attempts import AttemptGate
 from costage.agent.monitoring.metrics import format_metrics
-from costage.agent.monitoring.page import MAX_RUNNING_COUNT, MAX_WAITING_COUNT, RELOAD_SCRIPT, render_page
+from costage.agent.monitoring.page import PAGE_LENGTH, RELOAD_SCRIPT, JobPage, render_job_page, render_page
 from costage.agent.monitoring.problems import describe_endangered_outputs, is_voting, list_problems, select_servers
 from costage.agent.monitoring.snapshot import COLLECT_TIMEOUT, Snapshot, collect_snapshot, get_if_available
 from costage.model.config import ClusterConfig
-from costage.model.errors import AccessDeniedError, AuthenticationError, ReservationRevokedError, UnavailableError
+from costage.model.errors import (
+    AccessDeniedError,
+    AuthenticationError,
+    CostageError,
+    ReservationRevokedError,
+    UnavailableError,
+)
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
-from costage.protocol.job_api import ListJobs
+from costage.protocol.job_api import GetJob, ListJobs
 from costage.protocol.monitoring_api import GetHealth, Health
 from costage.protocol.rpc_async import BrokerClient
+from costage.protocol.rpc_server import get_http_status
 from costage.protocol.tokens import TokenVerifier, parse_bearer_header
 from costage.store.follower import StateFollower
 
-_ENDED_JOB_COUNT = 20
+_SECTION_STATES = {
+    "queue": (JobState.QUEUED, JobState.ADMITTED),
+    "rates": (JobState.RUNNING,),
+    "ended": tuple(state for state in JobState if state.is_final),
+}
 _SCRIPT_HASH = base64.b64encode(hashlib.sha256(RELOAD_SCRIPT.encode()).digest()).decode()
 _PAGE_HEADERS = {
     "Content-Security-Policy": f"default-src 'none'; style-src 'unsafe-inline'; script-src 'sha256-{_SCRIPT_HASH}'",
@@ -35,6 +48,10 @@ _PAGE_HEADERS = {
 
 async def _redirect_to_page(request: web.Request) -> web.Response:
     raise web.HTTPFound("/status")
+
+
+def _send_page(text: str) -> web.Response:
+    return web.Response(text=text, content_type="text/html", headers=_PAGE_HEADERS)
 
 
 class Monitor:
@@ -49,6 +66,7 @@ class Monitor:
         self.routes = (
             web.get("/metrics", self._serve_metrics),
             web.get("/status", self._serve_page),
+            web.get("/status/{job}", self._serve_job_page),
             web.get("/", _redirect_to_page),
         )
 
@@ -94,19 +112,35 @@ class Monitor:
         body = format_metrics(await self._collect_snapshot())
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
+    async def _list_jobs(self, request: web.Request, token: str, search: str, section: str) -> JobPage | None:
+        """With the caller's token, so that the page shows of other users' jobs only what `costage queue` does."""
+        if not re.fullmatch("[0-9]{1,4}", text := request.query.get(section, "0")):
+            raise web.HTTPBadRequest(text=f"invalid offset {section}={text!r}: expected 0 to 9999")
+        offset, states = int(text), _SECTION_STATES[section]
+        listing = ListJobs(states=states, limit=PAGE_LENGTH + 1, is_by_start=True, search=search, offset=offset)
+        if (jobs := await get_if_available(self._broker.call(listing, token=token, timeout=COLLECT_TIMEOUT))) is None:
+            return None
+
+        def format_query(new_offset: int) -> str:
+            return f"{urlencode({'search': search, section: max(new_offset, 0)})}#{section}"
+
+        previous_query = format_query(offset - PAGE_LENGTH) if offset else ""
+        next_query = format_query(offset + PAGE_LENGTH) if len(jobs) > PAGE_LENGTH else ""
+        return JobPage(jobs[:PAGE_LENGTH], offset, previous_query, next_query)
+
     async def _serve_page(self, request: web.Request) -> web.Response:
         token = await self._authenticate_request(request)
-        user = request.query.get("user", "").strip() or None
-        listings = [
-            ListJobs(user, states=(JobState.QUEUED, JobState.ADMITTED), limit=MAX_WAITING_COUNT, is_by_start=True),
-            ListJobs(user, states=(JobState.RUNNING,), limit=MAX_RUNNING_COUNT),
-            ListJobs(user, states=tuple(state for state in JobState if state.is_final), limit=_ENDED_JOB_COUNT),
-        ]
-        # With the caller's token, so that the page shows of other users' jobs only what `costage queue` does.
-        calls = (self._broker.call(listing, token=token, timeout=COLLECT_TIMEOUT) for listing in listings)
-        snapshot, replies = await asyncio.gather(
-            self._collect_snapshot(), asyncio.gather(*map(get_if_available, calls))
-        )
-        jobs = None if None in replies else list({job.id: job for jobs in replies for job in jobs or ()}.values())
-        page = render_page(time.time(), self._follower.process.site, snapshot, jobs, user or "")
-        return web.Response(text=page, content_type="text/html", headers=_PAGE_HEADERS)
+        search = request.query.get("search", request.query.get("user", "")).strip()
+        calls = (self._list_jobs(request, token, search, section) for section in _SECTION_STATES)
+        snapshot, replies = await asyncio.gather(self._collect_snapshot(), asyncio.gather(*calls))
+        pages = {section: page for section, page in zip(_SECTION_STATES, replies, strict=True) if page}
+        site = self._follower.process.site
+        return _send_page(render_page(time.time(), site, snapshot, pages if all(replies) else None, search))
+
+    async def _serve_job_page(self, request: web.Request) -> web.Response:
+        token = await self._authenticate_request(request)
+        try:
+            job = await self._broker.call(GetJob(request.match_info["job"]), token=token, timeout=COLLECT_TIMEOUT)
+        except CostageError as error:
+            return web.Response(status=get_http_status(error), text=str(error), headers=_PAGE_HEADERS)
+        return _send_page(render_job_page(time.time(), self._follower.process.site, job))

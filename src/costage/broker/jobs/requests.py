@@ -227,6 +227,9 @@ class JobRequests:
         identity.require_jobs("read")
         if not 1 <= request.limit <= MAX_LISTED_JOB_COUNT:
             raise UsageError(f"invalid limit {request.limit}: expected 1 to {MAX_LISTED_JOB_COUNT}")
+        if not 0 <= request.offset <= MAX_LISTED_JOB_COUNT:
+            raise UsageError(f"invalid offset {request.offset}: expected 0 to {MAX_LISTED_JOB_COUNT}")
+        end_index = request.offset + request.limit
         states = request.states or [state for state in JobState if request.include_finished or not state.is_final]
         matches = [
             (job, status)
@@ -234,14 +237,17 @@ class JobRequests:
             if status.state in states
             and request.user in (None, (job := self._state.jobs[job_id]).user)
             and request.label in (None, job.spec.label)
+            and (not request.search or request.search in (str(job_id), job.spec.name, job.spec.label, job.user))
         ]
         if any(state.is_final for state in states):
             self._context.namespace.require_segments(SegmentKind.JOBS)
-            archived = self._context.namespace.catalog.list_jobs(request.user, request.label, states, request.limit)
+            archived = self._context.namespace.catalog.list_jobs(
+                request.user, request.label, states, end_index, request.search
+            )
             matches += [(job, status) for job, status in archived if job.job_id not in self._state.jobs]
         matches.sort(key=lambda match: match[0].job_id)
         if request.is_by_start:
-            matches = sorted(matches, key=lambda match: self._get_start_key(match[1]))[: request.limit]
+            matches = sorted(matches, key=lambda match: self._get_start_key(match[1]))[request.offset : end_index]
         views = [self._build_view(*match) for match in matches[-request.limit :]]
         views = [
             view if identity.is_privileged or view.user == identity.user else self._redact_view(view) for view in views
@@ -259,6 +265,8 @@ class JobRequests:
 
     def _get_start_key(self, status: JobStatus) -> tuple[bool, float]:
         """A launched job comes first while its batch system has it pending, and otherwise last."""
+        if status.state.is_final:
+            return True, -(status.ended_at or 0.0)
         if status.state is JobState.RUNNING:
             return not status.backend_wait or status.started_attempt == status.attempt, 0.0
         assessment = self._lifecycle.assessments.get(status.job_id)
