@@ -7,7 +7,7 @@ from pathlib import Path
 
 from costage.model.units import parse_size
 from tests.history.checks.history import History
-from tests.history.fault_schedule import ADMIN_OPERATIONS, VARIANTS, build_schedule
+from tests.history.fault_schedule import ADMIN_OPERATIONS, SLOW_VARIANTS, VARIANTS, build_schedule
 from tests.history.final_faults import FINAL_FAULTS
 from tests.history.interfaces import INTERFACES
 from tests.history.report import print_report
@@ -21,7 +21,9 @@ def main():
     parser.add_argument("--duration", type=float, default=300, help="seconds of load and faults")
     parser.add_argument("--fault-interval", type=float, default=5, help="mean seconds between the starts of faults")
     parser.add_argument("--think-time", type=float, default=1, help="mean seconds between a thread's operations")
-    parser.add_argument("--faults", nargs="*", choices=sorted({kind for kind, _ in VARIANTS}), help="default: all")
+    kinds = sorted({kind for kind, _ in VARIANTS + SLOW_VARIANTS})
+    parser.add_argument("--faults", nargs="*", choices=kinds, help="default: all")
+    parser.add_argument("--slow-parts", action="store_true", help="add slow and stalled disks and links; needs root")
     parser.add_argument(
         "--final-faults", nargs="*", choices=FINAL_FAULTS, default=["restore", "EIO"], help="after the recovery"
     )
@@ -41,12 +43,16 @@ def main():
         return print_report(History.load(options.check))
     directory = (options.directory or Path(tempfile.mkdtemp(prefix="costage-history-"))).resolve()
     print(f"Recording in {directory / 'history'}", flush=True)
+    variants = VARIANTS + SLOW_VARIANTS * options.slow_parts
     history = run_on_testbed(
         directory,
-        lambda scenario: build_schedule(scenario, options.fault_interval, options.faults, options.admin_operations),
+        lambda scenario: build_schedule(
+            scenario, options.fault_interval, options.faults, options.admin_operations, variants
+        ),
         ["checkpoints", "segments", "file-pages", "fast-readers"] if options.low_thresholds else [],
         final_fault_names=options.final_faults,
         disks_per_host=options.disks_per_host,
+        has_hard_disks=options.slow_parts,
         file_size=options.file_size,
         seed=options.seed,
         duration=options.duration,

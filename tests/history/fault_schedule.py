@@ -31,6 +31,12 @@ VARIANTS = (
     ("corrupt-tape", ""),
     ("destroy", ""),
 )
+SLOW_VARIANTS = (
+    *itertools.product(("slow-disk",), ROLES),
+    *itertools.product(("stalled-disk",), ROLES),
+    ("degrade", "--rate=100kB/s"),
+)
+"""They need modelled hard disks for every role."""
 DISK_LOSS_KINDS = ("erase", "rollback", "corrupt-disk", "destroy", "add-server")
 """The undo of add-server removes the server with its disk."""
 PERIOD = 150.0
@@ -89,6 +95,9 @@ def _draw_fault(scenario, generator, kind, variant, site, offset):
             return Fault(kind, [servers[0], f"--mode={variant}"], servers[:1])
         case "slow":
             return Fault(kind, [servers[0], f"--fraction={variant}"], host_servers)
+        case "slow-disk" | "stalled-disk":
+            name = generator.choice(scenario.list_processes(variant))
+            return Fault("slow-disk", [name, f"--fraction={0.02 * (kind == 'slow-disk')}"], [name])
         case "fail-disk":
             return Fault(kind, [variant], servers[: generator.randint(1, 2)])
         case "fail-drive":
@@ -159,11 +168,11 @@ def _has_conflict(first, second):
     return start <= min(each.offset + each.duration for each in (first, second)) + 2 and _can_interfere(first, second)
 
 
-def build_schedule(scenario, mean_interval, kinds=None, admin_operations=()):
+def build_schedule(scenario, mean_interval, kinds=None, admin_operations=(), all_variants=VARIANTS):
     """Draw the variants without replacement, so that a few minutes cover all of them."""
     generator = random.Random(scenario.seed)
     sites = generator.sample(list(scenario.slots), len(scenario.slots))
-    variants = [variant for variant in VARIANTS if kinds is None or variant[0] in kinds]
+    variants = [variant for variant in all_variants if kinds is None or variant[0] in kinds]
     schedule, pending, offset = list(_plan_admin_operations(scenario, sites, admin_operations)), [], 3.0
     if kinds is None or "rollback" in kinds:
         for index in range(1, int((scenario.duration + PERIOD - DISK_LOSS_TIME) / PERIOD), 2):

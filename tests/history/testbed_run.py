@@ -35,11 +35,12 @@ def configure_environment(history_directory, patch_names=()):
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 
-def build_topology(has_gateways, disks_per_host, file_size):
+def build_topology(has_gateways, disks_per_host, file_size, has_hard_disks=False):
     """The caches fill within minutes, and a degraded link carries less than one worker's rate."""
     capacity = (150 * 10**6 + 2 * max(0, file_size - DEFAULT_FILE_SIZE)) // disks_per_host
     link_rate = compute_link_rate(file_size)
-    servers = (Server(4 * disks_per_host, capacity, 0.75 * link_rate / disks_per_host, disks_per_host),)
+    rate = 0.75 * link_rate / disks_per_host
+    servers = (Server(4 * disks_per_host, capacity, rate, disks_per_host, hard_disk=has_hard_disks),)
     slots = {"archive": 0, "east": 5, "west": 5}
     return Topology(
         sites=tuple(Site(name, count, servers, gateway=has_gateways) for name, count in slots.items()),
@@ -49,6 +50,7 @@ def build_topology(has_gateways, disks_per_host, file_size):
         server_lost_timeout=30.0,
         upload_timeout=20.0,
         grace_period=3.0,
+        hard_disk_roles=("etcd", "broker", "agent", "mover") * has_hard_disks,
         config_overrides={"output_quota": "1TB"},  # The only user may fill the output space.
     )
 
@@ -276,14 +278,21 @@ class TestbedRun:
 
 
 def run_on_testbed(
-    directory, create_schedule, patch_names=(), should_audit=True, final_fault_names=(), disks_per_host=1, **settings
+    directory,
+    create_schedule,
+    patch_names=(),
+    should_audit=True,
+    final_fault_names=(),
+    disks_per_host=1,
+    has_hard_disks=False,
+    **settings,
 ):
     """Return the history, which is also saved in `directory` with the services' logs."""
     history_directory = directory / "history"
     history_directory.mkdir(parents=True)
     configure_environment(history_directory, patch_names)
     file_size = settings.get("file_size", DEFAULT_FILE_SIZE)
-    topology = build_topology("https" in settings["interfaces"], disks_per_host, file_size)
+    topology = build_topology("https" in settings["interfaces"], disks_per_host, file_size, has_hard_disks)
     with Testbed.start(directory / "testbed", topology) as testbed:
         # The testbed removes the mounts below its directory that killed clients and jobs leave.
         (testbed.directory / "tmp").mkdir()

@@ -69,6 +69,7 @@ class Cluster:
         self.now = 1000.0
         self.state = ClusterState()
         self.stopped = set()
+        self.slow = set()
         self.stopped_agents = set()
         self.pending_repair_count = 0
         self.restart_broker()
@@ -90,9 +91,11 @@ class Cluster:
             self.now += 0.5
             for site in sorted(set(SITES) - self.stopped_agents):
                 heartbeats = tuple(
-                    ServerHeartbeat(server.name, server.address, server.capacity, server.rate, "disk")
-                    for server in self.config.servers
-                    if server.site == site and server.name not in self.stopped
+                    ServerHeartbeat(
+                        name, each.address, each.capacity, each.rate, "disk", is_disk_slow=name in self.slow
+                    )
+                    for name, each in ((server.name, server) for server in self.config.servers)
+                    if each.site == site and name not in self.stopped
                 )
                 probes = {
                     server.name: server.name not in self.stopped

@@ -25,7 +25,7 @@ _logger = logging.getLogger(__name__)
 
 
 def _list_facts(report: AgentReport) -> list[set[object]]:
-    servers = [(server.name, server.is_reconciled, server.write_error) for server in report.servers]
+    servers = [(each.name, each.is_reconciled, each.write_error, each.is_disk_slow) for each in report.servers]
     jobs = [replace(job, read_size=None, usages=()) for job in report.jobs]
     probes = report.probe_results.items()
     return [set(facts) for facts in (report.sealed, report.damaged, report.deleted, jobs, servers, probes)]

@@ -26,6 +26,7 @@ from costage.agent.storage.deputies import MultiSiteReconciler
 from costage.agent.storage.driver import StorageDriver
 from costage.agent.uploads import UploadIssuer
 from costage.model.config import ClusterConfig, ProcessConfig, load_config
+from costage.model.disk_monitor import DiskMonitor
 from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState
@@ -61,6 +62,7 @@ class AgentService:
         self._config_path = config_path
         self._address = process.address
         self._site = process.site
+        self._disk = DiskMonitor(process.data_directory)
         self._has_caught_up = follower.has_caught_up
         self._pool = ConnectionPool(
             process.site, authority.issue_service_capability(process.name), create_client_context(security_directory)
@@ -177,6 +179,7 @@ class AgentService:
 
     async def run_forever(self) -> None:
         async with contextlib.AsyncExitStack() as stack:
+            stack.enter_context(self._disk)
             stack.callback(self._pool.close)
             stack.callback(self._output_pool.close)
             stack.push_async_callback(self._server.close)
@@ -220,6 +223,7 @@ class AgentService:
             host_memory_size=self._jobs.host_memory_size,
             compute_error=self._jobs.compute_error,
             saved_segment_id=self._follower.saved_segment_id,
+            is_disk_slow=self._disk.check_is_slow(),
         )
 
     async def _watch_config(self) -> None:

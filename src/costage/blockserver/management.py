@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 import time
+from collections.abc import Callable
 
 import msgspec
 
@@ -47,6 +48,7 @@ class Manager:
         self.committer = GroupCommitter(disk)
         self._observations = ChangeTracker(secrets.randbits(63), time.monotonic())
         self._deletion_lock = asyncio.Lock()
+        self.check_is_disk_slow: Callable[[], bool] = lambda: False
 
     async def handle_request(self, body: memoryview) -> bytes:
         try:
@@ -133,6 +135,7 @@ class Manager:
             service_rate=self._dispatcher.get_service_rate(),
             disk_rate=meter.run_rate,
             run_memory=self._disk.runs.slot_count * BLOCK_SIZE,
+            is_disk_slow=self.check_is_disk_slow(),
             busy_time=meter.busy_time,
             writing_time=self._disk.scheduler.writing_time,
             job_usage={

@@ -66,6 +66,8 @@ class BrokerContext:
         self.server_return_times: dict[str, float] = {}
         """By site, when a lost server last returned. After an outage of the site, the others are likely to follow."""
         self.mover_report_times: dict[str, float] = {}
+        self.slow_movers: dict[str, set[int]] = {}
+        """By mover with a slow disk, the ids of the files in its spool, which no other mover may read again."""
         self.space_requests: dict[int, list[SpaceRequest]] = {}
         """By layout id, the outputs that found no space. The scheduler evicts for them and removes the entry."""
         self.save_wait_times: dict[int, float] = {}
@@ -153,6 +155,17 @@ class BrokerContext:
     def is_site_reachable(self, now: float, site: str) -> bool:
         """Return whether the site's agent has reported to this broker recently."""
         return now - self.agent_report_times.get(site, -float("inf")) < SILENCE_TIMEOUT
+
+    def is_agent_slow(self, site: str) -> bool:
+        return site in self.agent_reports and self.agent_reports[site].is_disk_slow
+
+    def list_slow_disks(self, now: float) -> tuple[str, ...]:
+        agents = [each for each in self.config.agents if self.is_site_reachable(now, each.site)]
+        return (
+            *sorted(self.servers.slow - self.servers.unavailable),
+            *(agent.name for agent in agents if self.is_agent_slow(agent.site)),
+            *(name for name in self.slow_movers if self.is_mover_reachable(now, name)),
+        )
 
     def is_storage_managed(self, now: float, site: str) -> bool:
         """Return whether the site's agent, or a deputy, has recently reported on its block servers."""

@@ -245,6 +245,7 @@ class BrokerCore:
             unsearched_servers=state.list_unsearched_servers() if state.recoveries else None,
             needs_salvage=any(recovery.needs_salvage for recovery in state.recoveries.values()),
             stale_catalog_sites=tuple(site.name for site in sites if site.name in state.stale_catalogs),
+            slow_disks=context.list_slow_disks(now),
             unverified_servers=self._servers.list_unverified_servers(now),
             has_unexamined_outputs=self._repairer.has_unexamined_outputs(),
             user_policies=list(state.user_policies.values()),

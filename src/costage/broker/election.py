@@ -6,27 +6,32 @@ import logging
 import time
 
 from costage.model.config import ClusterConfig, ProcessConfig
+from costage.model.disk_monitor import DiskMonitor, describe_slow_disk
 from costage.model.errors import UnavailableError
+from costage.model.units import format_duration
 from costage.protocol.store_api import PeerStatus, find_latest
 from costage.store.codec import encode_value
-from costage.store.etcd import EtcdClient, StatusReply, build_put
+from costage.store.etcd import EtcdClient, build_put
 from costage.store.follower import StateFollower
 from costage.store.log import CHALLENGER_KEY, Leader
 from costage.store.log_writer import TAKEOVER_TIMEOUT
 from costage.store.peers import STATUS_TIMEOUT, collect_latest_statuses
+from costage.store.slow_members import CHECK_INTERVAL, list_slow_members, move_leader
 from costage.store.witnesses import PeerSurvey, evaluate_statuses
 
 CHALLENGE_DELAY = 2.0
 """How long a standby must reach more agents than the leader before the leader resigns."""
 STARTUP_PEER_TIMEOUT = 5.0
+MAX_CLOCK_OFFSET = 60.0
 _RANK_DELAY = 0.1
-_LOADING_CATALOG_DELAY = 2 * TAKEOVER_TIMEOUT
-"""A broker that is still indexing segments leads only if no other does, as during a large import."""
+_SLOW_SITE_DELAY = 1.0
+_UNFIT_DELAY = 2 * TAKEOVER_TIMEOUT
+"""A broker that is still indexing segments, or whose clock is off, leads only if no other does."""
 _PEER_POLL_INTERVAL = 1.5
 _PEER_RETRY_INTERVAL = 0.3
+_MEMBER_POLL_INTERVAL = 1.0
 _POLL_INTERVAL = 0.05
 _ETCD_LEADER_CHECK_INTERVAL = 3.0
-_MAX_ETCD_LAG = 100
 
 _logger = logging.getLogger(__name__)
 
@@ -41,6 +46,9 @@ class Election:
         self._peer_statuses: dict[ProcessConfig, PeerStatus | None] = {}
         self._highest_epoch = 0
         self._logged_errors: dict[str, str] = {}
+        self._clock_offsets: dict[ProcessConfig, float] = {}
+        """How far this broker's clock is ahead of each peer that answers."""
+        self._is_clock_off = self._is_disk_slow = self._is_member_slow = False
 
     async def monitor_peer(self, peer: ProcessConfig) -> None:
         while True:
@@ -50,14 +58,47 @@ class Election:
                 # The timeout passed while this broker was busy.
                 status = await self._follower.peers.get_status(peer)
             self._peer_statuses[peer] = status
+            self._clock_offsets.pop(peer, None)
+            if status and status.time and time.monotonic() < sent_at + MAX_CLOCK_OFFSET / 2:
+                self._clock_offsets[peer] = time.time() - status.time
+            self._update_impairments()
             await asyncio.sleep(_PEER_POLL_INTERVAL if status else _PEER_RETRY_INTERVAL)
+
+    async def monitor_disk(self) -> None:
+        with DiskMonitor(self._broker.data_directory) as disk:
+            while True:
+                self._is_disk_slow = disk.check_is_slow()
+                self._update_impairments()
+                await asyncio.sleep(CHECK_INTERVAL)
+
+    async def monitor_etcd_member(self) -> None:
+        """Each of this broker's transactions waits for the member at its site."""
+        addresses = {member.address for member in self._config.etcd if member.site == self._broker.site}
+        while addresses:
+            with contextlib.suppress(UnavailableError):
+                self._is_member_slow = not addresses.isdisjoint(await list_slow_members(self._etcd, timeout=3))
+            await asyncio.sleep(_MEMBER_POLL_INTERVAL)
+
+    def _update_impairments(self) -> None:
+        name, impairments = self._broker.name, []
+        offsets = sorted(each for each in self._clock_offsets.values() if abs(each) > MAX_CLOCK_OFFSET)
+        self._is_clock_off = 2 * len(offsets) > len(self._clock_offsets) + 1
+        if self._is_clock_off:
+            offset = offsets[len(offsets) // 2]
+            difference = f"{format_duration(round(abs(offset)))} {'ahead of' if offset > 0 else 'behind'}"
+            impairments.append(f"the clock of {name} is {difference} those of most agents and brokers")
+        if self._is_disk_slow:
+            impairments.append(describe_slow_disk(name))
+        self._follower.impairments = tuple(impairments)
 
     def count_reachable_agents(self) -> int:
         return sum(self._peer_statuses.get(agent) is not None for agent in self._config.agents)
 
     def count_served_agents(self) -> int:
-        """A broker that cannot store or index segments serves none, so that any healthy standby challenges it."""
-        return 0 if self._follower.segments.is_failing else self.count_reachable_agents()
+        """A standby with a higher count challenges the leader. A slow broker is still better than a cut-off one."""
+        if self._follower.segments.is_failing or self._is_clock_off:
+            return 0
+        return max(self.count_reachable_agents() - (self._is_disk_slow or self._is_member_slow), 0)
 
     async def find_latest_positions(self) -> tuple[ProcessConfig | None, PeerSurvey]:
         """Return the latest peer if it is ahead, and what the peers know of lost deltas."""
@@ -99,8 +140,10 @@ class Election:
         leader = self._follower.status.leader
         holder = leader.broker or leader.successor
         free_at = self._follower.leader_seen_at
-        if self._follower.namespace.get_stale_kinds() or self._follower.segments.is_failing:
-            free_at += _LOADING_CATALOG_DELAY
+        if self._follower.namespace.get_stale_kinds() or self._follower.segments.is_failing or self._is_clock_off:
+            free_at, ready_at = free_at + _UNFIT_DELAY, ready_at + _UNFIT_DELAY * self._is_clock_off
+        elif self._is_disk_slow or self._is_member_slow:
+            free_at += _SLOW_SITE_DELAY
         # An earlier process of the same name has ended, because this one holds its address.
         if holder == self._broker.name:
             return free_at
@@ -134,16 +177,5 @@ class Election:
         while members[0].site == self._broker.site and not members[0].is_external:
             for member in members[1:]:
                 with contextlib.suppress(UnavailableError):
-                    await self._move_etcd_leader(member.address, members[0].address)
+                    await move_leader(self._etcd, member.address, members[0].address)
             await asyncio.sleep(_ETCD_LEADER_CHECK_INTERVAL)
-
-    async def _move_etcd_leader(self, source_address: str, target_address: str) -> None:
-        target = await self._etcd.call_endpoint(target_address, "maintenance/status", {}, StatusReply, timeout=1)
-        if target.is_learner or target.leader == target.header.member_id:
-            return
-        source = await self._etcd.call_endpoint(source_address, "maintenance/status", {}, StatusReply, timeout=1)
-        # etcd drops every proposal until the target has caught up.
-        if source.leader == source.header.member_id and source.raft_index - target.raft_index < _MAX_ETCD_LAG:
-            _logger.info("moving the etcd leader from %s to %s", source_address, target_address)
-            request = {"targetID": target.header.member_id}
-            await self._etcd.call_endpoint(source_address, "maintenance/transfer-leadership", request, dict)

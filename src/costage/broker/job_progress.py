@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
+from costage.model.disk_monitor import describe_slow_disk
 from costage.model.identity import Identity
 from costage.model.jobs import (
     PENDING_CODE,
@@ -87,11 +88,12 @@ class JobProgressViews:
                 self._context.apply(updated)
 
     def _add_backend_wait(self, view: JobView) -> JobView:
-        if (
-            view.state is not JobState.RUNNING
-            or view.kind is not JobKind.COMPUTE
-            or view.site not in self._pending_codes
-        ):
+        if view.state is not JobState.RUNNING or view.kind is not JobKind.COMPUTE:
+            return view
+        if self._context.is_agent_slow(view.site) and not view.reason:
+            cause = describe_slow_disk(f"the agent of {view.site}")
+            view = replace(view, reason_code="agent_slow", reason=f"{cause}, which delays the start and end of workers")
+        if view.site not in self._pending_codes:
             return view
         status = self._context.state.job_statuses[view.id]
         wait = status.backend_wait if status.backend_wait and status.backend_wait.reason_code else None

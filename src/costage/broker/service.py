@@ -93,6 +93,8 @@ class BrokerService:
         async with asyncio.TaskGroup() as tasks:
             for peer in self._follower.peers.peers:
                 tasks.create_task(self._election.monitor_peer(peer))
+            tasks.create_task(self._election.monitor_disk())
+            tasks.create_task(self._election.monitor_etcd_member())
             tasks.create_task(self._maintain_indexes())
             while True:
                 await self._election.wait_for_turn()

@@ -48,6 +48,8 @@ class ServerIndex:
         self.retired: set[str] = set()
         """Lost or failed servers, whose blocks are rebuilt elsewhere."""
         self.draining: set[str] = set()
+        self.slow: set[str] = set()
+        self._unwritable: set[str] | None = None
         for server in state.servers.values():
             self._observe_change(None, server)
         state.observers.append(self._observe_change)
@@ -55,9 +57,11 @@ class ServerIndex:
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(old or new, Server | Layout):
             self._active_layouts.clear()
+            self._unwritable = None
         if isinstance(new, Server):
             self.hosts[new.name] = new.failure_domain
             (self.draining.add if new.is_draining else self.draining.discard)(new.name)
+            (self.slow.add if new.is_disk_slow else self.slow.discard)(new.name)
             (self.lost.add if new.state is ServerState.LOST else self.lost.discard)(new.name)
             (self.unavailable.discard if new.is_reachable else self.unavailable.add)(new.name)
             (self.refusing.add if new.name in self.lost or new.write_error else self.refusing.discard)(new.name)
@@ -79,7 +83,18 @@ class ServerIndex:
 
     def is_layout_writable(self, layout: Layout) -> bool:
         """Return whether any file can be sealed in `layout` now."""
-        return layout.tolerates_loss(self.unavailable)
+        return layout.tolerates_loss(self._get_unwritable_servers())
+
+    def is_layout_fast(self, layout: Layout) -> bool:
+        return layout.tolerates_loss(self.unavailable | self.slow)
+
+    def _get_unwritable_servers(self) -> set[str]:
+        """Slow servers count as unavailable, unless that leaves outputs too few sites."""
+        if self._unwritable is None:
+            sites = {layout.site for layout in self._state.layouts.values()} if self.slow else ()
+            fast_count = sum(any(map(self.is_layout_fast, self.list_active_layouts(site))) for site in sites)
+            self._unwritable = self.unavailable | self.slow if fast_count >= OUTPUT_SITE_COUNT else self.unavailable
+        return self._unwritable
 
     def is_usable_without(self, replica: Replica, servers: set[str]) -> bool:
         """Return whether the replica can be sealed, and read whole, without `servers`."""
@@ -103,7 +118,7 @@ class ServerIndex:
 
     def is_replica_writable(self, replica: Replica) -> bool:
         """Return whether writing the replica now would seal it."""
-        return self.is_usable_without(replica, self.unavailable | self.refusing)
+        return self.is_usable_without(replica, self._get_unwritable_servers() | self.refusing)
 
     def _list_holdings(self, replicas: Sequence[Replica], missing_servers: set[str]) -> list[Holding]:
         layouts = self._state.layouts
@@ -126,9 +141,9 @@ class ServerIndex:
         return max(compute_margin(sealed[0].size, self._list_holdings(sealed, self.retired)), 0)
 
     def list_output_layouts(self, config: ClusterConfig, writer_site: str | None, content_id: int) -> list[Layout]:
-        """Return one writable layout of each site, in order of the round trip from `writer_site`."""
+        """Return one writable layout of each site, fast ones first, and then by the round trip from `writer_site`."""
         layouts = []
         for site in sorted((site.name for site in config.sites), key=partial(config.get_distance, writer_site)):
             if candidates := list(filter(self.is_layout_writable, self.list_active_layouts(site))):
                 layouts.append(candidates[(content_id >> 32) % len(candidates)])
-        return layouts
+        return sorted(layouts, key=self.is_layout_fast, reverse=True) if self.slow else layouts

@@ -70,6 +70,8 @@ class Server(Record, frozen=True):
     inventory_id: str = ""
     """The latest inventory that an agent reconciled; empty once the server was lost."""
     host: str = ""
+    is_disk_slow: bool = False
+    """It still serves its blocks, but writers count it as unavailable while they have an alternative."""
 
     @property
     def failure_domain(self) -> str:

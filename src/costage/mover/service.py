@@ -14,6 +14,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from costage.model.config import ClusterConfig, MoverConfig, load_config
+from costage.model.disk_monitor import DiskMonitor
 from costage.model.errors import CostageError, UsageError
 from costage.model.records import FileInfo, ReplicaLocation
 from costage.mover import messages
@@ -64,6 +65,7 @@ class Mover:
         drive.recall_window = config.recall_window
         self.spool = RecallSpool(get_spool_directory(mover), mover.spool_capacity)
         self._ledger = Ledger(Path(mover.data_directory, "ledger.sqlite"))
+        self._disk = DiskMonitor(get_spool_directory(mover))
         drive.load_state(Path(mover.data_directory))
         entries, spool_sizes = self._ledger.list_entries(), self.spool.list_sizes()
         # Only a power loss or a corrupt ledger leaves a spool file without its entry.
@@ -95,6 +97,7 @@ class Mover:
     async def run(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._drive_runner.start_thread()
+        self._disk.start_probes()
         try:
             async with self._tasks:
                 self._tasks.create_task(self._exchange_reports())
@@ -115,6 +118,7 @@ class Mover:
                     self._advance_scheduler(self._scheduler.handle_tick)
                     await asyncio.sleep(TICK_INTERVAL)
         finally:
+            self._disk.close()
             self._drive_runner.stop_thread()
 
     def _is_suspect_blocking_drive(self) -> bool:
@@ -131,6 +135,7 @@ class Mover:
             with self._scheduler_lock:
                 report = self._scheduler.build_report(report_time := self._get_time())
                 is_idle = not (self._scheduler.has_orders or self._scheduler.has_urgent_report)
+            report = replace(report, is_disk_slow=self._disk.check_is_slow())
             if report.has_new_ledger:
                 report = replace(report, begun_file_ids=self._begun_file_ids)
             try:

@@ -56,6 +56,8 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     has_unexamined_outputs: bool = False
     """Whether `under_replicated_output_count` may be too low."""
     needs_salvage: bool = False
+    slow_disks: tuple[str, ...] = ()
+    """The names of the block servers, agents and movers whose disks are slow or stalled."""
 
 
 class GetClusterStatus(BrokerRequest[ClusterStatus], frozen=True):

@@ -69,6 +69,7 @@ class ServerStatus(msgspec.Struct, frozen=True):
     """By the client's site, the bytes received since the start."""
     run_memory: int | None = None
     """The size of the buffers for loaded runs."""
+    is_disk_slow: bool = False
 
 
 class PieceInfo(msgspec.Struct, frozen=True, array_like=True):

@@ -103,6 +103,7 @@ class MoverReport(ChangeRequest[MoverOrders], frozen=True):
     write_results: tuple[WriteResult, ...] = ()
     written_path: str = ""
     """The file that the drive is uploading."""
+    is_disk_slow: bool = False
 
     def list_subjects(self) -> list[str]:
         return [f"mover {self.mover}"]

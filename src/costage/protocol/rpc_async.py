@@ -201,7 +201,7 @@ class BrokerClient:
 
         A slow leader's attempt stays open while the others are tried, so load causes no duplicate work.
         """
-        failures: dict[str, UnavailableError] = {}
+        failures: dict[str, UnavailableError | AuthenticationError] = {}
 
         async def call_until_answered(address: str, delay: float) -> ReplyT:
             for attempt_count in itertools.count():
@@ -212,6 +212,13 @@ class BrokerClient:
                     )
                 except UnavailableError as error:
                     failures[address] = error
+                except AuthenticationError as error:
+                    # A standby whose clock is far off rejects valid tokens.
+                    failures[address] = error
+                    rejection_count = sum(isinstance(each, AuthenticationError) for each in failures.values())
+                    is_leader = address == self.leader_address and self._has_live_leader()
+                    if is_leader or 2 * rejection_count > len(self._addresses):
+                        raise
                 delay = min(RETRY_INTERVAL * (attempt_count + 1), MAX_RETRY_INTERVAL)
             raise AssertionError("unreachable")
 
@@ -243,7 +250,7 @@ class BrokerClient:
         raise UnavailableError(f"no broker completed {type(request).__name__} in {timeout:.3g} s: {causes}")
 
 
-def _describe_failure(address: str, error: UnavailableError | None) -> str:
+def _describe_failure(address: str, error: UnavailableError | AuthenticationError | None) -> str:
     if error is None:
         return f"{address} did not reply"
     return f"{address} is a standby" if isinstance(error, NotLeaderError) else str(error)

@@ -32,6 +32,7 @@ class ServerHeartbeat(msgspec.Struct, frozen=True):
     disk_rate: float | None = None
     """The bytes that a hard disk has recently moved in a second of long runs; None for flash, or before any run."""
     run_memory: int | None = None
+    is_disk_slow: bool = False
 
 
 class ReplicaKey(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -134,6 +135,8 @@ class AgentReport(ChangeRequest[AgentReply], frozen=True):
     """What endangers or prevents launches, such as a full file system."""
     saved_segment_id: str = ""
     """That of the site's latest `StaleCatalog` record on the agent's disk."""
+    is_disk_slow: bool = False
+    """Of the agent itself."""
 
     def list_subjects(self) -> list[str]:
         return [f"agent {self.site}"]

@@ -38,6 +38,10 @@ class PeerStatus(msgspec.Struct, frozen=True):
     """Why this broker, which has won the election, cannot recover the control state yet."""
     is_witness: bool = False
     """See `StateFollower.is_witness`."""
+    time: float = 0.0
+    """The peer's clock."""
+    impairments: tuple[str, ...] = ()
+    """Why this broker leaves the leadership to others."""
 
 
 class GetPeerStatus(Request[PeerStatus], frozen=True):

@@ -77,6 +77,8 @@ class ReserveUpload(ChangeRequest[UploadReservation], frozen=True):
     excluded_sites: tuple[str, ...] = ()
     is_renewal: bool = False
     """The client may have written pieces, so a broker without the upload's record must not open it again."""
+    pending_sites: tuple[str, ...] = ()
+    """Where the client is still writing. Such a replica moves if its servers have become slow or unavailable."""
 
     def list_subjects(self) -> list[str]:
         return [_get_upload_subject(self.spec.upload_id)]

@@ -102,6 +102,7 @@ class StateFollower:
         self.is_witness = False
         """Whether this process has a confirmed disk, has followed a leader, or has compared its state with a quorum."""
         self.recovery_obstacle = ""
+        self.impairments: tuple[str, ...] = ()
         self.saved_segment_id = ""
         """That of the site's latest `StaleCatalog` record that a restart would load."""
         self._directory = Path(process.data_directory, "store")
@@ -430,6 +431,8 @@ class StateFollower:
             archived_position,
             self.recovery_obstacle,
             self.is_witness,
+            time=time.time(),
+            impairments=self.impairments,
         )
 
     async def _find_archived_position(self) -> Position:

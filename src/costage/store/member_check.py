@@ -3,7 +3,7 @@
 etcd's backend has no checksum, and each member evaluates transactions on its own copy, so one damaged record makes it
 diverge. etcd's own checks skip members that are absent at the start, or stop the whole cluster with an alarm.
 
-As a program, this module repeats the comparison while etcd runs.
+As a program, this module repeats the comparison while etcd runs, and reports a slow disk.
 """
 
 import asyncio
@@ -11,12 +11,16 @@ import contextlib
 import signal
 import sys
 import time
+from collections.abc import Sequence
 
 import aiohttp
 import msgspec
 
+from costage.model.disk_monitor import DiskMonitor
 from costage.model.linux import open_pidfd, send_pidfd_signal
 from costage.protocol.tls import create_client_context
+from costage.store.etcd import EtcdClient
+from costage.store.slow_members import report_member_disk
 
 _MIN_CHECK_INTERVAL, _MAX_CHECK_INTERVAL = 5.0, 120.0
 _MAX_HASH_TIME_FRACTION = 0.02
@@ -110,9 +114,15 @@ async def _compare_hash(
     return None
 
 
-def build_monitor_command(process_id: int, peer_url: str, security_directory: str) -> list[str]:
-    """Return a command that runs the monitor of the etcd process `process_id`, and restarts it after a failure."""
+def build_monitor_command(
+    process_id: int, peer_url: str, security_directory: str, data_directory: str, addresses: Sequence[str]
+) -> list[str]:
+    """Return a command that runs the monitor of the etcd process `process_id`, and restarts it after a failure.
+
+    `addresses` are the client addresses of all members, that of this one first.
+    """
     monitor = [sys.executable, "-P", "-m", __name__, str(process_id), peer_url, security_directory]
+    monitor += [data_directory, *addresses]
     return ["/bin/sh", "-c", 'until "$@"; do sleep 1; done', "etcd-monitor", *monitor]
 
 
@@ -134,5 +144,16 @@ async def _wait_for_divergence(check: MemberCheck) -> None:
             return
 
 
+async def run_monitor(
+    process_id: str, peer_url: str, security_directory: str, data_directory: str, address: str, *other_addresses: str
+) -> None:
+    process_descriptor = open_pidfd(int(process_id))
+    with DiskMonitor(data_directory) as disk:
+        async with EtcdClient([*other_addresses, address], security_directory) as etcd, asyncio.TaskGroup() as tasks:
+            reports = tasks.create_task(report_member_disk(etcd, address, other_addresses, disk.check_is_slow))
+            await monitor_member(process_descriptor, MemberCheck(peer_url, security_directory))
+            reports.cancel()
+
+
 if __name__ == "__main__":
-    asyncio.run(monitor_member(open_pidfd(int(sys.argv[1])), MemberCheck(sys.argv[2], sys.argv[3])))
+    asyncio.run(run_monitor(*sys.argv[1:]))

@@ -6,7 +6,7 @@ import time
 from collections.abc import AsyncIterator, Sequence
 
 from costage.model.config import ClusterConfig, ProcessConfig
-from costage.model.errors import CostageError, ProtocolError, UnavailableError
+from costage.model.errors import AuthenticationError, CostageError, ProtocolError, UnavailableError
 from costage.protocol.rpc_async import AsyncRpcClient
 from costage.protocol.rpc_base import ReplyT, Request
 from costage.protocol.store_api import GetPeerStatus, PeerStatus, ReadEnvironments, ReadSnapshot
@@ -32,7 +32,10 @@ class PeerClient:
 
     async def call_any(self, request: Request[ReplyT], timeout: float) -> ReplyT:
         async def call_peer(address: str, remaining: float) -> ReplyT:
-            return await self.client.call(address, request, timeout=remaining)
+            try:
+                return await self.client.call(address, request, timeout=remaining)
+            except AuthenticationError as error:  # Its clock may be far off.
+                raise UnavailableError(f"{address}: {error}") from None
 
         return await self._failover.call(type(request).__name__, call_peer, timeout, hedge_delay=1.0)
 

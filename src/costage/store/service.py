@@ -443,8 +443,9 @@ async def run_service(config_path: Path, name: str) -> None:
                 _logger.error("%s", error)
                 await launcher.wait_for_free_space()
     launcher.guard.start()
+    peer_url, addresses = f"https://{member.peer_address}", [member.address, *endpoints]
     command = member_check.build_monitor_command(
-        os.getpid(), f"https://{member.peer_address}", config.security_directory
+        os.getpid(), peer_url, config.security_directory, member.data_directory, addresses
     )
     subprocess.Popen(command, preexec_fn=_exit_with_parent)
     os.execv(executable, launcher.build_command(member.address))

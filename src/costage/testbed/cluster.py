@@ -92,7 +92,8 @@ class Testbed:
         previous = load_topology(layout.topology) if layout.topology.exists() else None
         topology = topology or previous or Topology()
         check_topology(layout, topology)
-        if list_hard_disk_servers(layout, topology) and (obstacle := find_hard_disk_obstacle()):
+        has_hard_disks = topology.hard_disk_roles or list_hard_disk_servers(layout, topology)
+        if has_hard_disks and (obstacle := find_hard_disk_obstacle()):
             raise UsageError(f"the topology has `hard_disk = true`, but {obstacle}")
         if previous is None:
             for path in filter(Path.exists, (layout.config, layout.security, layout.tape, layout.tokens)):

@@ -54,8 +54,11 @@ class DirectoryLayout:
     def get_log_path(self, process_name: str) -> Path:
         return self.logs / f"{process_name}.log"
 
-    def get_hard_disk(self, server_name: str) -> HardDisk:
-        return HardDisk(self.data / f"{server_name}.img", self.data / server_name)
+    def get_hard_disk(self, process_name: str) -> HardDisk:
+        return HardDisk(self.data / f"{process_name}.img", self.data / process_name)
+
+    def get_clock_path(self, process_name: str) -> Path:
+        return self.faults / f"{process_name}.clock"
 
 
 def get_host_address(layout: DirectoryLayout, topology: Topology, site: str, host_index: int = 1) -> str:
@@ -97,6 +100,10 @@ def list_server_hosts(layout: DirectoryLayout, topology: Topology) -> list[Serve
 
 def list_hard_disk_servers(layout: DirectoryLayout, topology: Topology) -> list[str]:
     return [name for host in list_server_hosts(layout, topology) if host.entry.hard_disk for name in host.server_names]
+
+
+def has_hard_disk(layout: DirectoryLayout, topology: Topology, name: str, role: str) -> bool:
+    return role in topology.hard_disk_roles or name in list_hard_disk_servers(layout, topology)
 
 
 def build_config(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, account: str) -> ClusterConfig:

@@ -15,7 +15,7 @@ from costage.model.config import load_config, split_address
 from costage.model.errors import UsageError
 from costage.model.paths import normalize_path
 from costage.testbed import corruption
-from costage.testbed.configuration import DirectoryLayout, list_hard_disk_servers
+from costage.testbed.configuration import DirectoryLayout, has_hard_disk
 from costage.testbed.control import call_supervisor
 from costage.testbed.status import ProcessStatus
 from costage.testbed.tape import DriveFault, TapeLibrary
@@ -69,29 +69,37 @@ class Faults:
     def restore_server(self, name: str) -> None:
         self.slow_server(name, 1.0)
 
-    def _list_hard_disk_servers(self, name: str) -> list[str]:
-        names = [process.name for process in self.list_target_processes(name)]
-        if names[0] not in list_hard_disk_servers(self._layout, load_topology(self._layout.topology)):
-            raise UsageError(f"{name} has no modelled hard disk: set `hard_disk = true` in its `servers` entry")
-        return names
+    def _list_hard_disk_users(self, name: str) -> list[str]:
+        first, *_ = processes = self.list_target_processes(name)
+        if not has_hard_disk(self._layout, load_topology(self._layout.topology), first.name, first.role):
+            remedy = "set `hard_disk = true` in its `servers` entry, or add its role to `hard_disk_roles`"
+            raise UsageError(f"{name} has no modelled hard disk: {remedy}")
+        return [process.name for process in processes]
 
     def slow_disk(self, name: str, fraction: float = 0.2) -> None:
-        """Run a modelled hard disk at `fraction` of its speed."""
-        for server_name in self._list_hard_disk_servers(name):
-            self._layout.get_hard_disk(server_name).set_speed(fraction)
+        """Run a modelled hard disk at `fraction` of its speed. At 0 it stalls, until the undo or its process's kill."""
+        for process_name in self._list_hard_disk_users(name):
+            self._layout.get_hard_disk(process_name).set_speed(fraction)
 
     def restore_disk_speed(self, name: str) -> None:
         self.slow_disk(name, 1.0)
 
     def fail_disk(self, name: str) -> None:
         """Make a modelled hard disk return EIO. Its server keeps running."""
-        for server_name in self._list_hard_disk_servers(name):
-            self._layout.get_hard_disk(server_name).fail()
+        for process_name in self._list_hard_disk_users(name):
+            self._layout.get_hard_disk(process_name).fail()
 
     def recover_disk(self, name: str) -> None:
         """Mount a failed disk again with what it had stored, and restart its server unless a fault has killed it."""
-        for server_name in self._list_hard_disk_servers(name):
-            self._call_supervisor("recover_disk", server_name)
+        for process_name in self._list_hard_disk_users(name):
+            self._call_supervisor("recover_disk", process_name)
+
+    def skew_clock(self, name: str, offset: float) -> None:
+        """Add `offset` seconds to the Unix time of a service, also after its restart."""
+        self._call_for_processes("set_clock_offset", name, offset)
+
+    def restore_clock(self, name: str) -> None:
+        self.skew_clock(name, 0.0)
 
     def add_server(
         self, site: str, capacity: int = _DEFAULT_SERVER.capacity, rate: float = _DEFAULT_SERVER.rate

@@ -96,7 +96,8 @@ class HardDisk:
             self.mount_directory.mkdir(parents=True, exist_ok=True)
             if self.mount_directory.is_mount() or any(self.mount_directory.iterdir()):
                 raise UsageError(f"cannot mount a hard disk on {self.mount_directory}: it is mounted or not empty")
-            self._state.speed_loss, self._state.is_failed = 0.0, False
+            self.set_speed(1.0)
+            self._state.is_failed = False
             self._finalizer = Finalizer(_DETACH_SCRIPT, self.mount_directory, self._fuse_path)
             try:
                 self._start_model(image.fileno())
@@ -153,7 +154,7 @@ class HardDisk:
 
     def detach(self) -> None:
         """Unmount the disk. A process that still has one of its files open gets I/O errors."""
-        self._state.speed_loss = 0.0
+        self.set_speed(1.0)
         self._finalizer.run()
         with suppress(subprocess.TimeoutExpired):
             self._model.wait(_DETACH_TIMEOUT)
@@ -169,9 +170,14 @@ class HardDisk:
         self._set_queue_parameter("read_ahead_kb", size // 1024)
 
     def set_speed(self, fraction: float) -> None:
-        """Make seeks and transfers take `1 / fraction` times as long."""
-        check_speed_fraction(fraction)
-        self._state.speed_loss = 1 - fraction
+        """Make seeks and transfers take `1 / fraction` times as long. At 0, no command completes."""
+        if fraction:
+            check_speed_fraction(fraction)
+        self._state.is_stalled, self._state.speed_loss = not fraction, 1 - (fraction or 1)
+
+    @property
+    def is_stalled(self) -> bool:
+        return bool(self._state.is_stalled)
 
     def fail(self) -> None:
         """Answer every command with EIO until the next `attach`. The page cache is dropped so that readers notice."""

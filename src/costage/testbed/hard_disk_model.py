@@ -31,6 +31,7 @@ _WRITE_EXPIRY = 5.0
 _MAX_MERGED_COUNT = 4
 # A command counts as submitted this much earlier, which cancels the latency of the loop device and of FUSE.
 _TRANSPORT_LATENCY = 0.001
+_STALL_POLL_INTERVAL = 0.02
 
 _GETATTR, _OPEN, _READ, _WRITE, _RELEASE, _FSYNC, _INIT = 3, 14, 15, 16, 18, 20, 26
 _FORGET, _INTERRUPT, _BATCH_FORGET = 2, 36, 42
@@ -47,6 +48,7 @@ class SharedState(ctypes.Structure):
     _fields_ = (
         ("speed_loss", ctypes.c_double),
         ("is_failed", ctypes.c_bool),
+        ("is_stalled", ctypes.c_bool),
         ("busy_time", ctypes.c_double),
         ("read_byte_count", ctypes.c_uint64),
         ("written_byte_count", ctypes.c_uint64),
@@ -157,11 +159,14 @@ class _FuseServer:
         self._mechanism = Mechanism(state)
 
     def serve_requests(self) -> None:
-        poller = select.poll()
+        poller, owner_pid = select.poll(), os.getppid()
         poller.register(self._device, select.POLLIN)
         while True:
             while not self._mechanism.queue or poller.poll(0):
                 self._receive_request()
+            # Without its owner, nothing else would end the stall, and the disk's users could never exit.
+            while self._state.is_stalled and os.getppid() == owner_pid:
+                time.sleep(_STALL_POLL_INTERVAL)
             commands, completion_time = self._mechanism.start_transfer()
             if (delay := completion_time - time.monotonic()) > 0:
                 time.sleep(delay)

@@ -10,7 +10,7 @@ from costage.testbed.memory_limit import MemoryLimit
 class Hardware:
     def __init__(self, layout: DirectoryLayout) -> None:
         self.disks: dict[str, HardDisk] = {}
-        """By server name."""
+        """By process name."""
         self.memory_limits: dict[str, MemoryLimit] = {}
         """By host."""
         self._layout = layout
@@ -20,7 +20,15 @@ class Hardware:
             size = host.entry.get_memory_size() * host.entry.count
             self.memory_limits[host.address] = MemoryLimit(f"{os.getpid()}-{host.address}").create(size)
             for name in host.server_names:
-                self.disks[name] = self._layout.get_hard_disk(name).attach(host.entry.capacity)
+                self.add_disk(name, host.entry.capacity)
+
+    def add_disk(self, name: str, capacity: int) -> None:
+        self.disks[name] = self._layout.get_hard_disk(name).attach(capacity)
+
+    def end_stall(self, name: str) -> None:
+        """A killed process exits only when its disk commands have completed."""
+        if name in self.disks and self.disks[name].is_stalled:
+            self.disks[name].set_speed(1.0)
 
     def remove_disk(self, name: str) -> None:
         if disk := self.disks.pop(name, None):

@@ -25,7 +25,7 @@ from costage.model.processes import list_descendants
 from costage.model.roles import get_roles
 from costage.protocol import pki
 from costage.store.disk_marker import remove_marker
-from costage.testbed import cleanup, linux
+from costage.testbed import cleanup, clocks, linux
 from costage.testbed.configuration import (
     DirectoryLayout,
     ServerHost,
@@ -52,6 +52,7 @@ _PRELOADED_MODULES = (
     "numpy",
     "uvloop",
 )
+_CONTROL_DISK_CAPACITY = 20 * 10**9
 
 
 def run_serve_command(config_path: Path, role: str, name: str) -> None:
@@ -81,6 +82,11 @@ class ServiceSupervisor:
         if self._unshaped_reason is None:
             addresses = {site: self._get_site_address(site) for site in self._topology.list_site_names()}
             self._network = Network(addresses, self._topology.list_links(), self._topology.get_mtu())
+        for name, role in self._roles.items():
+            if role in self._topology.hard_disk_roles:
+                spool_capacity = self._topology.tape.spool_capacity * (role == "mover")
+                self._hardware.add_disk(name, _CONTROL_DISK_CAPACITY + spool_capacity)
+            self._layout.get_clock_path(name).unlink(missing_ok=True)
         for member in self._config.etcd:  # Their election overlaps the imports.
             self.start_process(member.name)
         for module_name in _PRELOADED_MODULES:
@@ -186,6 +192,7 @@ class ServiceSupervisor:
             limit.join()
         if name in self._file_size_limits:
             _limit_file_size(os.getpid(), self._file_size_limits[name])
+        clocks.follow_offset(self._layout.get_clock_path(name))
         run_serve_command(self._layout.config, self._roles[name], name)
 
     def reap_children(self) -> None:
@@ -198,6 +205,7 @@ class ServiceSupervisor:
     def kill_process(self, name: str) -> None:
         if pid := self._pids.pop(self._get_process(name).name, None):
             os.kill(pid, signal.SIGKILL)
+            self._hardware.end_stall(name)
             os.waitpid(pid, 0)
         self._states[name] = "killed"
 
@@ -217,6 +225,11 @@ class ServiceSupervisor:
         if name in self._pids:
             _limit_file_size(self._pids[name], size)
 
+    def set_clock_offset(self, name: str, offset: float) -> None:
+        if self._roles[self._get_process(name).name] == "etcd":
+            raise UsageError(f"cannot set the clock of {name}: only that of costage's own services")
+        clocks.set_offset(self._layout.get_clock_path(name), offset, self._pids.get(name))
+
     def set_server_speed(self, target: str, fraction: float) -> None:
         host = self._server_hosts.get(self.list_target_processes(target)[0].host)
         if host is None:
@@ -231,7 +244,7 @@ class ServiceSupervisor:
             was_killed = self._states[name] == "killed"
             self.kill_process(name)
             disk.detach()
-            disk.attach(self._server_hosts[self._get_address(name)].entry.capacity)
+            disk.attach(0)  # The image keeps its size.
             if not was_killed:
                 self.start_process(name)
 
@@ -337,6 +350,8 @@ class ServiceSupervisor:
     def kill_site(self, site: str) -> None:
         """Kill the services, workers and clients of `site`."""
         self._config.get_site(site)
+        for name in [name for name, process in self._processes.items() if process.site == site]:
+            self._hardware.end_stall(name)
         cleanup.kill_processes(lambda: [process for process in self._list_members() if self._is_at_site(process, site)])
         for process in self._processes.values():
             if process.site == site:
@@ -347,6 +362,8 @@ class ServiceSupervisor:
 
     def stop_cluster(self, caller_pid: int | None = None) -> None:
         self.is_stopped = True
+        for name in self._processes:
+            self._hardware.end_stall(name)
         # SIGTERM lets `costage mount` remove its mount point, which may be outside the testbed's directory.
         commands = {*cleanup.list_marked_processes(self._layout.root)} - {*psutil.Process().children(recursive=True)}
         cleanup.terminate_processes([process for process in commands if process.pid != caller_pid], timeout=3.0)

@@ -2,7 +2,7 @@
 
 from itertools import combinations
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -99,6 +99,8 @@ class Topology(Section, frozen=True):
     grace_period: Duration = 10.0
     config_overrides: dict[str, Any] = msgspec.field(default_factory=dict)
     """Further top-level keys of costage.toml, written as in that file."""
+    hard_disk_roles: tuple[Literal["etcd", "broker", "agent", "mover"], ...] = ()
+    """The other roles whose processes each get a modelled hard disk, which needs root."""
 
     def list_site_names(self) -> list[str]:
         """Return all sites, including the etcd-only ones that a quorum of three needs."""

@@ -78,6 +78,7 @@ class Agent(Process):
             interval = self.sleep(0.45)
             report = self._reconciler.build_report()
             report = replace(report, jobs=self._job_reports, probe_results=dict(self._probe_results))
+            report = replace(report, is_disk_slow=self.is_disk_slow)
             with contextlib.suppress(UnavailableError):
                 sent_at, reply = self.get_time(), await self._broker.call(SERVICE, report)
                 self._reconciler.handle_broker_reply(sent_at, reply)

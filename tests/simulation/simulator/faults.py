@@ -226,8 +226,14 @@ class FaultInjector:
         await self._set_attribute(self._draw_servers(), "write_error", "cannot write: EIO", None)
 
     async def inject_slow_server(self):
-        servers = self._draw_servers()
+        """The disks of the site's agent and first mover are slow too."""
+        cluster, servers = self._cluster, self._draw_servers()
+        others = [each for each in (*cluster.agents, *cluster.movers[:1]) if each.site == servers[0].site]
+        for process in servers + others:
+            process.is_disk_slow = True
         await self._set_attribute(servers, "service_rate", servers[0].config.rate / 20, servers[0].config.rate)
+        for process in servers + others:
+            process.is_disk_slow = False
 
     async def inject_corruption(self):
         for server in self._draw_servers():

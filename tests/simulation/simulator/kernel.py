@@ -91,7 +91,7 @@ class Process:
         self.cluster, self.name, self.site = cluster, name, site
         self.kernel, self.random = cluster.kernel, cluster.kernel.random
         self.incarnation = 0
-        self.is_running = self.is_paused = self.is_mute = self.is_removed = False
+        self.is_running = self.is_paused = self.is_mute = self.is_removed = self.is_disk_slow = False
         self.clock_offset = 0.0
         self.crashed_at = math.inf
         self.deferred_events = []

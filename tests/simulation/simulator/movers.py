@@ -3,6 +3,8 @@
 import contextlib
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.mover import messages
@@ -78,7 +80,7 @@ class Mover(Process):
         while True:
             interval, report = self.sleep(_REPORT_INTERVAL), self._scheduler.build_report(self.get_time())
             with contextlib.suppress(UnavailableError):
-                reply = await broker.call(SERVICE, report)
+                reply = await broker.call(SERVICE, replace(report, is_disk_slow=self.is_disk_slow))
                 self.disk.epoch = max(self.disk.epoch, reply.epoch)
                 self._execute_commands(self._scheduler.handle_orders(self.get_time(), report, reply))
             await interval

@@ -19,6 +19,7 @@ from tests.simulation.simulator.kernel import Future, Process
 _CAPACITY_SLACK = 1.1
 _INVENTORY_PAGE_SIZE = 8
 _SCRUB_INTERVAL = 15.0
+_SLOW_DISK_DELAY = 2.0
 
 
 @dataclass
@@ -95,6 +96,15 @@ class BlockServer(Process):
         return sorted(intact)
 
     def handle_management(self, request):
+        if self.is_disk_slow and isinstance(request, block_admin.DescribePieces):
+            return self._execute_request_late(request)
+        return self._execute_request(request)
+
+    async def _execute_request_late(self, request):
+        await self.sleep(_SLOW_DISK_DELAY)
+        return self._execute_request(request)
+
+    def _execute_request(self, request):
         self._require_readable_disk()
         match request:
             case block_admin.GetStatus():
@@ -137,6 +147,7 @@ class BlockServer(Process):
             backlog_seconds={},
             received_bytes=0,
             service_rate=self.service_rate,
+            is_disk_slow=self.is_disk_slow,
         )
 
     def _describe_pieces(self, keys):

@@ -259,3 +259,21 @@ def test_cancellation_after_a_restart_of_the_mover_withdraws_the_order_and_keeps
     model.submit("/data/a")
     model.advance_until(lambda: send_report(model))
     assert model.state.recalls[0].cause is RecallCause.COPIES_LOST
+
+
+def test_mover_with_a_slow_disk_returns_its_unread_orders_if_another_is_fast(create_model):
+    def exchange_report(mover, **fields):
+        model.step()
+        orders = model.call(MoverReport(mover, sent_at=next(report_times), **fields)).orders
+        return [order.is_reassigned for order in orders]
+
+    model, report_times = create_model({"a": 1}, tape=Tape(drives=2)), itertools.count(10**10)
+    model.unreachable |= {"mover-0", "mover-1"}
+    model.advance(4)
+    model.call(StageFiles((0,), "east"), ADMIN)
+    assert exchange_report("mover-0", is_disk_slow=True) == [False]
+    assert exchange_report("mover-1") == []
+    assert exchange_report("mover-0", is_disk_slow=True, spooled_file_ids=(0,)) == [False]
+    assert exchange_report("mover-0", is_disk_slow=True) == [True]
+    assert exchange_report("mover-0", is_disk_slow=True, returned_file_ids=(0,)) == []
+    assert exchange_report("mover-1") == [False]

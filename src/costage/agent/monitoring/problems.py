@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterator
 
 from costage.agent.monitoring.snapshot import Snapshot
+from costage.model.disk_monitor import describe_slow_disk
 from costage.model.records import Server, ServerState
 from costage.model.units import format_count, format_duration, format_rate, format_size
 from costage.protocol.admin_api import ClusterStatus
@@ -40,6 +41,8 @@ def _check_etcd(snapshot: Snapshot) -> Iterator[Problem]:
     for name, member in snapshot.members.items():
         if isinstance(member, str):
             yield Problem("etcd", name, f"{name} is down: {member}")
+        elif name in snapshot.slow_members:
+            yield Problem("slow", name, describe_slow_disk(name))
         elif member.errors:
             yield Problem("etcd", name, f"{name} reports {'; '.join(member.errors)}")
         elif member.is_learner:
@@ -61,6 +64,8 @@ def _check_processes(snapshot: Snapshot) -> Iterator[Problem]:
             yield Problem("broker", name, f"{name} does not follow etcd, so it cannot take over")
         elif broker.missing_segment_count:
             yield Problem("broker", name, f"{name} lacks {format_count(broker.missing_segment_count, 'segment')}")
+        if broker and broker.impairments:
+            yield Problem("slow", name, "; ".join(broker.impairments))
     silent_sites = {site.name for site in snapshot.status.sites if not site.is_reachable} if snapshot.status else set()
     for site, telemetry in snapshot.telemetry.items():
         if not telemetry:
@@ -98,7 +103,7 @@ def _check_servers(snapshot: Snapshot, status: ClusterStatus, configured_names: 
                 yield Problem("server", name, f"{name} is {server.state}", severity)
             if server.write_error:
                 yield Problem("disk", name, f"the disk of {name}: {server.write_error}")
-            if name in rates:
+            if name in rates and name not in status.slow_disks:
                 speeds = f"{format_rate(rates[name])} of {format_rate(server.rate)}"
                 yield Problem("disk", name, f"the disk or interface of {name} is slow: {speeds}")
             if server.is_draining:
@@ -187,5 +192,6 @@ def list_problems(snapshot: Snapshot, server_names: Collection[str] = ()) -> lis
     if (overview := snapshot.overview) and (status := snapshot.status):
         configured_names = set(server_names or (server.name for server in snapshot.config.servers))
         problems += _check_servers(snapshot, status, configured_names)
+        problems += [Problem("slow", name, describe_slow_disk(name)) for name in status.slow_disks]
         problems += [*_check_tape(overview, status), *_check_sites(overview, status), *_check_outputs(status)]
     return sorted(problems, key=lambda problem: list(Severity).index(problem.severity))

@@ -7,15 +7,17 @@ from collections.abc import Awaitable
 from typing import NamedTuple
 
 from costage.model.config import ClusterConfig, EtcdConfig, ProcessConfig, split_address
-from costage.model.errors import AuthenticationError, UnavailableError
+from costage.model.errors import AuthenticationError, CostageError, UnavailableError
 from costage.protocol.admin_api import ClusterStatus, GetClusterStatus
 from costage.protocol.gateway_api import connect_probe
 from costage.protocol.monitoring_api import GetOverview, GetSiteTelemetry, Overview, SiteTelemetry
 from costage.protocol.rpc_async import BrokerClient
 from costage.protocol.rpc_base import ReplyT
-from costage.protocol.store_api import PeerStatus
+from costage.protocol.store_api import GetPeerStatus, PeerStatus, Position
 from costage.store.etcd import StatusReply
 from costage.store.follower import StateFollower
+from costage.store.peers import STATUS_TIMEOUT
+from costage.store.slow_members import list_slow_members
 
 COLLECT_TIMEOUT = 3.0
 
@@ -31,6 +33,8 @@ class Snapshot(NamedTuple):
     members: dict[str, StatusReply | str]
     """By name, the status of each etcd member, or why it has none."""
     gateway_errors: dict[str, str]
+    slow_members: tuple[str, ...] = ()
+    """The names of the etcd members whose disks are slow."""
 
     def list_telemetry(self) -> list[tuple[str, SiteTelemetry]]:
         return [(site, telemetry) for site, telemetry in self.telemetry.items() if telemetry]
@@ -69,16 +73,27 @@ async def collect_snapshot(config: ClusterConfig, follower: StateFollower, broke
             _, is_refused, reason = str(error).partition(" refused maintenance/status: ")
             return reason if is_refused else await probe or f"no reply in {COLLECT_TIMEOUT:g} s"
 
+    async def fetch_broker_status(broker: ProcessConfig) -> PeerStatus | None:
+        try:
+            return await client.call(broker.address, GetPeerStatus(), timeout=STATUS_TIMEOUT)
+        except AuthenticationError as error:
+            message = f"the clock or the keys of {broker.name} differ from those of {follower.process.name}: {error}"
+            return PeerStatus(Position(), True, 0, impairments=(message,))
+        except CostageError:
+            return None
+
     client = follower.peers.client
     calls = (client.call(agent.address, GetSiteTelemetry(), timeout=COLLECT_TIMEOUT) for agent in config.agents)
+    slow_query = asyncio.create_task(get_if_available(list_slow_members(follower.etcd, COLLECT_TIMEOUT)))
     overview, status, telemetry, brokers, members, gateways = await asyncio.gather(
         get_if_available(broker.call(GetOverview(), timeout=COLLECT_TIMEOUT)),
         get_if_available(broker.call(GetClusterStatus(), timeout=COLLECT_TIMEOUT)),
         asyncio.gather(*map(get_if_available, calls)),
-        asyncio.gather(*map(follower.peers.get_status, config.brokers)),
+        asyncio.gather(*map(fetch_broker_status, config.brokers)),
         asyncio.gather(*map(fetch_member_status, config.etcd)),
         asyncio.gather(*map(_probe_address, config.gateways)),
     )
+    slow_addresses = await slow_query or ()
     return Snapshot(
         config,
         overview if status else None,
@@ -87,4 +102,5 @@ async def collect_snapshot(config: ClusterConfig, follower: StateFollower, broke
         dict(zip((each.name for each in config.brokers), brokers, strict=True)),
         dict(zip((each.name for each in config.etcd), members, strict=True)),
         dict(zip((each.name for each in config.gateways), gateways, strict=True)),
+        tuple(each.name for each in config.etcd if each.address in slow_addresses),
     )

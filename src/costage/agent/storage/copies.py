@@ -3,7 +3,7 @@
 import functools
 import math
 import statistics
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -26,6 +26,8 @@ MAX_COPIES_PER_COORDINATOR = 4
 FILLS_PER_SERVER = 2.0
 REPAIRS_PER_SERVER = 1.0
 """With `FILLS_PER_SERVER`, the concurrency of one queue, in proportion to the site's size."""
+MIN_COPY_WEIGHT = 1 / 16
+"""A small repair from another site waits mostly for round trips, so it counts for less in these three limits."""
 YIELDING_FRACTION = 0.1
 """Beside fills, for which jobs wait, local repairs of cached files get this fraction of their concurrency and rate."""
 LINK_BACKLOG_TIME = 1.0
@@ -59,6 +61,7 @@ class _Queue:
     is_durable: bool
     waiting: OrderedDict[int, None] = field(default_factory=OrderedDict)
     active_count: int = 0
+    active_weight: float = 0.0
     requested_size: int = 0
     bucket: TokenBucket = field(default_factory=lambda: TokenBucket(math.inf, START_BURST_TIME))
     """Paces the starts at the link's unreserved rate."""
@@ -81,6 +84,7 @@ class _Copy:
     queue: _Queue
     started_at: float
     requested_size: int
+    weight: float
     received_sizes: dict[str, int]
     """The byte counters of the site's servers at `started_at`."""
     call_ids: dict[str, int] = field(default_factory=dict)
@@ -117,7 +121,7 @@ class CopyScheduler:
         self._without_source: dict[int, None] = {}
         self._queues: dict[tuple[str, RequestClass, bool], _Queue] = {}
         self._copies: dict[int, _Copy] = {}
-        self._loads: Counter[str] = Counter()
+        self._loads: defaultdict[str, float] = defaultdict(float)
         self._start_counts: Counter[str] = Counter()
         self._penalty_deadlines: dict[str, float] = {}
         self._received_sizes: dict[str, int] = {}
@@ -141,10 +145,11 @@ class CopyScheduler:
         self._without_source.pop(file_id, None)
         if copy := self._copies.pop(file_id, None):
             copy.queue.active_count -= 1
+            copy.queue.active_weight -= copy.weight
             copy.queue.requested_size -= copy.requested_size
             copy.queue.hedge_count -= copy.is_hedged
             for name, call_id in copy.call_ids.items():
-                self._loads[name] -= 1
+                self._loads[name] -= copy.weight
                 self._calls.cancel_call(call_id)
             if not (copy.queue.active_count or copy.is_success):
                 copy.queue.bucket.ready_time = -math.inf  # It may have used none of its tokens.
@@ -224,14 +229,15 @@ class CopyScheduler:
             sources = [other for other in others if other.is_readable]
         return [*sources, replica] if sources and replica.is_readable else sources
 
-    def _rank_source(self, source: Replica) -> float:
-        """Return the estimated time for a fill to pass through the site's queue."""
+    def _rank_source(self, source: Replica) -> tuple[bool, float]:
+        """Return whether it needs a slow disk, and the estimated time for a fill to pass through the site's queue."""
+        is_slow = not self._servers.is_usable_without(source, self._servers.unavailable | self._servers.slow)
         link = self._config.get_link(source.site, self._index.site)
         rate, position = link.rate if link else STALL_RATE, 1
         if queue := self._queues.get((source.site, RequestClass.RESERVED_WRITE, False)):
             rate = min(rate, queue.last_rate * queue.active_count or rate)
             position += queue.active_count + len(queue.waiting)
-        return position * source.size / rate + (link.round_trip if link else 0)
+        return is_slow, position * source.size / rate + (link.round_trip if link else 0)
 
     def _drain_queue(self, now: float, queue: _Queue, rate: float, fraction: float) -> None:
         per_server = fraction * (FILLS_PER_SERVER if queue.is_fill else REPAIRS_PER_SERVER)
@@ -242,7 +248,7 @@ class CopyScheduler:
         repair_window = max(queue.measured_rate * LINK_BACKLOG_TIME, MAX_REQUESTED_SIZE)
         while (
             queue.waiting
-            and queue.active_count < per_server * len(self._poller.servers)
+            and queue.active_weight < per_server * len(self._poller.servers)
             and queue.requested_size < rate * LINK_BACKLOG_TIME
             and queue.bucket.ready_time < now
         ):
@@ -267,11 +273,16 @@ class CopyScheduler:
             layout = self._state.layouts[replica.layout_id]
             size = sum(layout.compute_stored_bytes(replica.content_id, replica.size).values())
             requested_size = min(size, math.ceil(queue.bucket.rate * LINK_BACKLOG_TIME / MAX_DIVIDED_COPY_COUNT))
+        weight = 1.0
+        if not queue.is_fill and queue.source_site != self._index.site:
+            weight = MIN_COPY_WEIGHT * max(math.ceil(min(replica.size / MAX_REQUESTED_SIZE, 1) / MIN_COPY_WEIGHT), 1)
         queue.active_count += 1
+        queue.active_weight += weight
         queue.requested_size += requested_size
         queue.bucket.consume(now, size)
-        self._copies[replica.file_id] = _Copy(replica, sources, queue, now, requested_size, self._received_sizes)
-        return self._copies[replica.file_id]
+        copy = _Copy(replica, sources, queue, now, requested_size, weight, self._received_sizes)
+        self._copies[replica.file_id] = copy
+        return copy
 
     def list_healthy_servers(self, now: float, excluded: tuple[str, ...] = ()) -> list[str]:
         servers = self._poller.servers
@@ -279,7 +290,8 @@ class CopyScheduler:
         healthy = [
             name
             for name in reachable
-            if now >= self._penalty_deadlines.get(name, now) and servers[name].get_observed_rate() is None
+            if now >= self._penalty_deadlines.get(name, now)
+            and not (servers[name].is_disk_slow or servers[name].get_observed_rate() is not None)
         ]
         # When most servers look unhealthy, the cause is common to all of them.
         return healthy if 2 * len(healthy) >= len(reachable) else reachable
@@ -296,7 +308,7 @@ class CopyScheduler:
 
     def _start_call(self, copy: _Copy, coordinator: SiteServer) -> None:
         name = coordinator.endpoint.name
-        self._loads[name] += 1
+        self._loads[name] += copy.weight
         self._start_counts[name] += 1
         handle_reply = functools.partial(self._handle_reply, copy, name)
         copy.call_ids[name] = self._calls.start_call(coordinator.endpoint, self._build_request(copy), handle_reply)
@@ -370,7 +382,7 @@ class CopyScheduler:
     def _handle_reply(self, copy: _Copy, name: str, now: float, reply: CopyResult | CostageError) -> None:
         first_name = next(iter(copy.call_ids))
         del copy.call_ids[name]
-        self._loads[name] -= 1
+        self._loads[name] -= copy.weight
         if isinstance(reply, CostageError):
             self._penalty_deadlines[name] = now + PENALTY_TIME
             if not copy.call_ids:

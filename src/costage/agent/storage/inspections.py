@@ -70,6 +70,7 @@ class Inspector:
         self._index = index
         self._calls = calls
         self._poller = poller
+        self._servers = servers
         self._lost_servers, self._draining_servers = servers.lost, servers.draining
         self._retired_servers = servers.retired
         self._handle_inspection = handle_inspection
@@ -105,7 +106,7 @@ class Inspector:
 
     def handle_poll(self, server: SiteServer) -> None:
         name = server.endpoint.name
-        if server.status or name in self._lost_servers:
+        if (server.status and not server.is_disk_slow) or name in self._lost_servers:
             self._queue.update(self._awaiting_answer.pop(name, {}))
         if server.is_writable or server.status is None:
             self._queue.update(self._awaiting_space.pop(name, {}))
@@ -121,12 +122,20 @@ class Inspector:
             names = dict.fromkeys([*pieces, *self.surplus.list_holders(replica.file_id)])
             for name in self._poller.servers if replica.file_id in batch.searched_ids else names:
                 keys[name].append(get_piece_key(replica))
+        skipped_names = self._list_skipped_servers(batch)
         for name, server_keys in keys.items():
-            if server := self._poller.find_reachable(name):
+            if name not in skipped_names and (server := self._poller.find_reachable(name)):
                 batch.pending_servers.add(name)
                 handle_reply = functools.partial(self._handle_reply, batch, name)
                 self._calls.start_call(server.endpoint, DescribePieces(server_keys), handle_reply)
         self._finish_if_answered(now, batch)
+
+    def _list_skipped_servers(self, batch: _Batch) -> set[str]:
+        """A slow disk would delay every later batch, so it counts as silent unless a replica needs its blocks."""
+        names = {name for name, server in self._poller.servers.items() if server.is_disk_slow}
+        missing_names = names | self._servers.unavailable
+        is_covered = names and all(self._servers.is_usable_without(each, missing_names) for each, _ in batch.replicas)
+        return names if is_covered and not batch.searched_ids else set()
 
     def _take_batch(self) -> _Batch:
         batch, block_count = _Batch(), 0

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from costage.agent.storage.calls import CallTable
 from costage.agent.storage.usage import UsageTracker
+from costage.model.disk_monitor import describe_slow_disk
 from costage.model.errors import CostageError, UnavailableError
 from costage.model.state import ClusterState
 from costage.protocol.block import SLOW_RATE_FRACTION, DiskError
@@ -36,6 +37,10 @@ class SiteServer:
     @property
     def is_writable(self) -> bool:
         return self.status is not None and not self.status.write_error
+
+    @property
+    def is_disk_slow(self) -> bool:
+        return self.status is not None and self.status.is_disk_slow
 
     def get_observed_rate(self) -> float | None:
         if self.status and self.status.service_rate < SLOW_RATE_FRACTION * self.rate:
@@ -88,7 +93,10 @@ class ServerPoller:
                 self._calls.fail_calls(now, server.endpoint.name, status)
         else:
             self.usage.record_status(server.status, status)
-            server.status, server.damage_cursor = status, status.damage_cursor
+            was_slow, server.status, server.damage_cursor = server.is_disk_slow, status, status.damage_cursor
+            if server.is_disk_slow and not was_slow:
+                name = server.endpoint.name
+                self._calls.fail_calls(now, name, UnavailableError(describe_slow_disk(name)))
         self._handle_poll(now, server)
 
     def build_heartbeats(self) -> tuple[ServerHeartbeat, ...]:
@@ -107,6 +115,7 @@ class ServerPoller:
                 server.host,
                 status.disk_rate,
                 status.run_memory,
+                status.is_disk_slow,
             )
             for name, server in self.servers.items()
             if (status := server.status)

@@ -4,10 +4,10 @@ import statistics
 from collections import deque
 from collections.abc import Iterable
 
+from costage.model.disk_monitor import SEEK_TIME as SEEK_TIME
+from costage.model.disk_monitor import TRANSFER_RATE as TRANSFER_RATE
 from costage.model.striping.geometry import BLOCK_SIZE
 
-SEEK_TIME = 0.012
-TRANSFER_RATE = 200e6
 RUN_BLOCK_COUNT = 16
 RUN_SIZE = RUN_BLOCK_COUNT * BLOCK_SIZE
 RUN_TIME = SEEK_TIME + RUN_SIZE / TRANSFER_RATE

@@ -12,6 +12,7 @@ from costage.broker.context import BrokerContext
 from costage.broker.tape.estimate import TapeEstimate
 from costage.broker.tape.queue import CartridgeLoad, TapeQueue, get_cartridge
 from costage.broker.tape.quotas import RecallQuotas
+from costage.model.disk_monitor import describe_slow_disk
 from costage.model.errors import QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.paths import is_output_path
@@ -180,6 +181,8 @@ class BestEffortStager:
             return StagingEstimate(
                 f"a tape drive (0 of {len(config.movers)} movers are reachable with a working drive)"
             )
+        if (recall := self._context.state.recalls.get(file.file_id)) and recall.mover in self._context.slow_movers:
+            return StagingEstimate(f"a recall from tape, but {describe_slow_disk(recall.mover)}")
         end = max(tape.estimate_ends({get_cartridge(file): CartridgeLoad(file.size, 0)}, {}), default=now)
         return StagingEstimate(f"a recall of {format_size(file.size)} from tape", max(end - now, 0))
 

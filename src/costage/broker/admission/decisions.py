@@ -107,11 +107,12 @@ class Decider:
             return wait._replace(needs_prefetch=True)
         return decision
 
-    def _rank_site(self, decision: Decision) -> tuple[float, Action, bool]:
+    def _rank_site(self, decision: Decision) -> tuple[bool, float, Action, bool]:
         """Any job fits an idle site, where it runs alone, but it would miss its rate if it exceeds the disks."""
         proposal = decision.staging.proposal
         delay = MAX_LOCAL_WAIT_FRACTION * proposal.job.time_limit * (self.costs.compute_disk_fraction(proposal) < 1)
-        return decision.expected_start + delay, decision.action, not proposal.is_local
+        is_avoided = self.context.is_agent_slow(proposal.site) or decision.expected_start == math.inf
+        return is_avoided, decision.expected_start + delay, decision.action, not proposal.is_local
 
     def _compute_start_demand(self, proposal: Proposal) -> Demand:
         return self.costs.compute_demand(

@@ -10,6 +10,7 @@ from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.reasons import WaitCause, WaitReason
 from costage.broker.tape.queue import TapeQueue
 from costage.broker.tape.quotas import RecallQuotas
+from costage.model.disk_monitor import describe_slow_disk
 from costage.model.units import format_duration, format_size
 
 _MAX_RESERVED_FRACTION = 0.1
@@ -106,6 +107,7 @@ class RecallGate:
         if size := sizes[is_missing & ~self._index.find_stored_files(proposal.job_input.file_ids)].sum():
             drives = f"{len(self._tape.get_drives(now))} of {len(self._context.config.movers)}"
             text += f", {format_size(size)} still on tape ({drives} drives working)"
+            text += "".join(f"; {describe_slow_disk(name)}" for name in self._context.slow_movers)
         return WaitReason(WaitCause.STAGING, text)
 
     def order_queue(self, now: float, job_ids: list[int]) -> list[int]:

@@ -72,4 +72,5 @@ class DeputyTable:
             usable_cpu_count=own.usable_cpu_count,
             host_memory_size=own.host_memory_size,
             compute_error=own.compute_error,
+            is_disk_slow=own.is_disk_slow,
         )

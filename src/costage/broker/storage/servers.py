@@ -105,6 +105,7 @@ class ServerMonitor:
             # The first error is kept, since each failed write has another text.
             write_error=heartbeat.write_error and ((old and old.write_error) or heartbeat.write_error),
             inventory_id=heartbeat.inventory_id if heartbeat.is_reconciled else old.inventory_id if old else "",
+            is_disk_slow=heartbeat.is_disk_slow,
         )
         if new != old:
             self._context.apply(new)

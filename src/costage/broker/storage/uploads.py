@@ -55,6 +55,8 @@ from costage.protocol.upload_api import (
 )
 
 _EXPIRY_INTERVAL = 1.0
+_RENEWAL_FRACTION = 0.05
+"""A renewal that changes no replica is committed only after this part of `upload_timeout`."""
 
 
 def _differs_from_base(request: CommitUpload, base: Output) -> bool:
@@ -218,14 +220,16 @@ class UploadManager:
                 replaced = self._check_replacement(identity, upload.path, request.spec)
             if upload.content_id not in self._open_uploads:
                 self._check_quota(upload, replaced)
-            replicas = self._place_replicas(replace(upload, updated_at=now), request)
+            replicas = self._place_replicas(now, upload, request)
         locations = tuple(ReplicaLocation(replica.site, replica.generation, replica.layout_id) for replica in replicas)
         return UploadReservation(
             upload.content_id, locations, context.state.build_cluster_map(replica.layout_id for replica in replicas)
         )
 
-    def _place_replicas(self, upload: Upload, request: ReserveUpload) -> list[Replica]:
+    def _place_replicas(self, now: float, upload: Upload, request: ReserveUpload) -> list[Replica]:
         context = self._context
+        is_fresh = upload.updated_at > max(now - context.config.upload_timeout * _RENEWAL_FRACTION, context.started_at)
+        upload = replace(upload, updated_at=now)
         existing = context.state.files.list_replicas(upload.file_id)
         kept = [
             replica
@@ -235,16 +239,24 @@ class UploadManager:
         skipped_sites = {replica.site for replica in existing}.union(request.excluded_sites)
         candidates = context.servers.list_output_layouts(context.config, request.spec.site, upload.content_id)
         candidates = [layout for layout in candidates if layout.site not in skipped_sites]
-        layouts = choose_output_layouts(context, upload, candidates, OUTPUT_SITE_COUNT - len(kept))
+        stalled = [
+            replica
+            for replica in kept
+            if replica.site in request.pending_sites and not context.servers.is_replica_writable(replica)
+        ]
+        layouts = choose_output_layouts(context, upload, candidates, OUTPUT_SITE_COUNT - len(kept) + len(stalled))
+        while stalled and len(kept) + len(layouts) > OUTPUT_SITE_COUNT:
+            kept.remove(stalled.pop())
         if (site_count := len(kept) + len(layouts)) < OUTPUT_SITE_COUNT:
             if not existing:
                 self._check_site_limits(upload)
-            self._record_wait(upload.updated_at, upload)
+            self._record_wait(now, upload)
             raise UnavailableError(
                 f"{upload.path}: an output needs {OUTPUT_SITE_COUNT} reachable sites with "
                 f"{format_size(upload.size)} free, found {site_count}"
             )
-        self._put_upload(upload)
+        if layouts or not is_fresh:
+            self._put_upload(upload)
         for replica in existing:
             if replica not in kept:
                 context.set_replica_state(replica, ReplicaState.DELETING)

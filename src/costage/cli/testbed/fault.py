@@ -101,13 +101,24 @@ def slow_server(server: str, fraction: float, undo: bool) -> None:
 
 
 @command.command("slow-disk")
-@click.argument("names", metavar="SERVER...", nargs=-1, required=True)
-@click.option("--fraction", default=0.2, show_default=True, help="The fraction of its speed that the disk keeps.")
+@_add_processes_argument
+@click.option("--fraction", default=0.2, show_default=True, help="The fraction of its speed that it keeps; 0 stalls.")
 @_add_fault_options
 def slow_disks(names: tuple[str, ...], fraction: float, undo: bool) -> None:
     """Slow the seeks and transfers of modelled hard disks."""
     for name in _check_names(names):
         get_testbed().faults.slow_disk(name, 1.0 if undo else fraction)
+
+
+@command.command("skew-clock")
+@_add_processes_argument
+@click.option("--by", "offset", default="2d", show_default=True, help="How far the clock is ahead.")
+@click.option("--behind", is_flag=True, help="Set the clock back instead.")
+@_add_fault_options
+def skew_clocks(names: tuple[str, ...], offset: str, behind: bool, undo: bool) -> None:
+    """Change the Unix time of services other than etcd."""
+    for name in _check_names(names):
+        get_testbed().faults.skew_clock(name, 0.0 if undo else parse_duration(offset) * (-1 if behind else 1))
 
 
 @command.command("fail-disk")

@@ -46,7 +46,8 @@ from costage.protocol.upload_api import (
 from costage.transfer.write.writer import ReplicaWriter
 
 _NOTICE_DELAY = 10.0
-_RENEWAL_INTERVAL = 60.0
+_RENEWAL_INTERVAL = 2.0
+"""Each renewal lets the broker move a replica off slow servers."""
 _RETRY_DELAY = 0.2
 _INCONCLUSIVE_ERRORS = CostageTimeoutError, OutcomeUnknownError, AuthenticationError, AccessDeniedError, ProtocolError
 """They do not tell whether an earlier copy of a commit took effect."""
@@ -258,8 +259,8 @@ class Uploader:
             for replica in writes.keys() - kept_replicas:
                 writes.pop(replica).cancel()
 
-        async def wait_for_writes(ticket: UploadTicket) -> tuple[bool, dict[ReplicaLocation, BaseException]]:
-            """Return whether a write is pending, and the errors of the failed ones."""
+        async def wait_for_writes(ticket: UploadTicket) -> tuple[tuple[str, ...], dict[ReplicaLocation, BaseException]]:
+            """Return the sites of the pending writes, and the errors of the failed ones."""
             get_pool(self._session, ticket.capability)
             cancel_writes(ticket.location.replicas)
             for replica in set(ticket.location.replicas) - writes.keys():
@@ -269,16 +270,17 @@ class Uploader:
             errors = {key: error for key, write in writes.items() if write in done and (error := write.exception())}
             for replica in errors:
                 del writes[replica]
-            return bool(pending), errors
+            return tuple(replica.site for replica, write in writes.items() if write in pending), errors
 
         try:
             while True:
                 ticket = self._open_upload(request, failed_sites)
-                request = replace(request, reservation=replace(request.reservation, is_renewal=True))
                 replicas = ticket.location.replicas
-                is_pending, errors = run_coroutine(wait_for_writes(ticket))
-                if not is_pending and not errors:
+                pending_sites, errors = run_coroutine(wait_for_writes(ticket))
+                if not pending_sites and not errors:
                     return replicas
+                renewal = replace(request.reservation, is_renewal=True, pending_sites=pending_sites)
+                request = replace(request, reservation=renewal)
                 for replica, error in errors.items():
                     if not isinstance(error, UnavailableError):
                         raise error

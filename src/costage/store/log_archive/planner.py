@@ -165,7 +165,7 @@ class ArchivePlanner:
         return name in self._copies and self._copies[name].is_inspected and not self._copies[name].is_overdue(now)
 
     def _get_demerits(self, server: Server) -> tuple[bool, bool]:
-        return not self._is_voter(server.name), not accepts_replicas(server)
+        return not self._is_voter(server.name), not accepts_replicas(server) or server.is_disk_slow
 
     def request_sync(self, now: float, sequence: int) -> None:
         if sequence > (self._requests[-1][0] if self._requests else self.archived_sequence):

@@ -1,0 +1,1 @@
+"""Latencies beside slow parts, and the rate of repairs."""
