@@ -46,7 +46,9 @@ class ReadLeases:
         scopes = set(map(get_scope, paths))
         self._holder.watch_scopes(get_boot_time(), scopes)
         self._record_changes()
-        if self._holder.has_lease(get_boot_time(), scopes) and not self._follower.namespace.get_stale_kinds():
+        # `LeaseKeeper` counts on an agent without etcd to open no further output.
+        is_usable = self._follower.is_etcd_reachable and not self._follower.namespace.get_stale_kinds()
+        if is_usable and self._holder.has_lease(get_boot_time(), scopes):
             return
         if scopes == {ARCHIVE_SCOPE}:
             return await self._follower.synchronize_archive_catalog(timeout)
