@@ -8,6 +8,7 @@ TIMING_MODULES = {
     "tests/cluster/test_rate_replacement.py",
     "tests/cluster/test_starved_tasks.py",
     "tests/cluster/test_testbed_shaping.py",
+    "tests/cluster/test_unreserved_reads.py",
     "tests/cluster/test_waiting.py",
     "tests/history/test_random_faults.py",
     "tests/unit/test_gateway_timeouts.py",

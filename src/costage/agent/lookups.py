@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from costage.agent.best_effort import BestEffortRequests, RecallPredictor
 from costage.agent.leases import LeaseKeeper
 from costage.agent.read_leases import ReadLeases
 from costage.agent.reservations import Reservations
@@ -66,6 +67,7 @@ _NAME_CHECK_TIMEOUT = 1.0
 _MAX_PAGE_TIME = 0.3
 _ITERATIONS_PER_SLICE = 10
 """Of the event loop, between two slices of listings. Another request takes several for each message."""
+_FILL_POLL_TIME = 1.0
 
 _Result = TypeVar("_Result")
 
@@ -96,11 +98,15 @@ class LookupService:
         self._wakeups = Wakeups()
         self._slice_lock = asyncio.Lock()
         self._layout_digests: dict[int, int] = {}
+        predictor = RecallPredictor(self._namespace, self._is_pending)
+        self._best_effort = BestEffortRequests(config, predictor, self._request_staging)
         self._state.observers.append(self._observe_change)
 
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, Replica | FileFailure):
             self._wakeups.notify_key(new.file_id)
+            if isinstance(new, Replica) and new.state is ReplicaState.SEALED:
+                self._best_effort.record_seal(new.file_id, new.site)
         elif isinstance(new, Server):
             self._wakeups.notify_all()
         elif isinstance(old, Layout):
@@ -234,6 +240,7 @@ class LookupService:
         else:
             files = await self._resolve_files(identity, paths)
         estimates = await self._stage_files(identity, files, request.site) if request.should_stage else {}
+        fill_wait = await self._handle_open(identity, files[0], request) if files else 0
         pending_ids = [file.file_id for file in files]
         while pending_ids:
             if not self._is_pending(pending_ids[-1]):
@@ -245,7 +252,27 @@ class LookupService:
         for file in () if request.leases else files:
             if is_output_path(file.path) and self._namespace.get_file(file.path) != file:
                 raise UnavailableError(f"{file.path} was replaced during its lookup")
-        return self._build_locations(identity, files, request.site, estimates, request.known_layout_digests)
+        locations = self._build_locations(identity, files, request.site, estimates, request.known_layout_digests)
+        if fill_wait:
+            located, reason = locations.files[0], f"a copy to {request.site}, where several readers have opened it"
+            locations.files[0] = replace(located, location=replace(located.location, replicas=()), wait_reason=reason)
+        return locations
+
+    async def _handle_open(self, identity: Identity, file: FileInfo, request: LocateFiles) -> float:
+        """Return for how much longer an unreserved open of an archive file should wait for a copy at its site."""
+        site, timeout, file_id = request.site, request.open_timeout, file.file_id
+        if timeout is None or is_output_path(file.path) or file_id in self._reservations.get_dataset(identity):
+            return 0
+        self._best_effort.recall_next_files(identity, file, site)
+        sources = [replica.site for replica in self._state.files.list_replicas(file_id) if self._is_usable(replica)]
+        if not (site and file.size and sources and self._servers.list_active_layouts(site)) or site in sources:
+            return 0
+        self._best_effort.record_remote_open(file, site, sources[0], lambda: self._wakeups.notify_key(file_id))
+        deadline = compute_poll_deadline(_FILL_POLL_TIME)
+        while 0 < (wait := self._best_effort.get_fill_wait(file_id, site)) <= timeout:
+            if not await self._wakeups.wait_for_keys([file_id], deadline):
+                return wait
+        return 0
 
     def locate_job_inputs(self, identity: Identity, paths: list[str], site: str) -> Locations:
         """The broker checked at the submission that the job's owner may read `paths`."""
@@ -326,6 +353,9 @@ class LookupService:
     def _is_usable(self, replica: Replica) -> bool:
         return replica.state is ReplicaState.SEALED and self._servers.is_replica_reachable(replica)
 
+    async def _request_staging(self, request: StageFiles) -> list[StagingEstimate]:
+        return await self._broker.call(request, token=current_token.get(), timeout=PEER_TIMEOUT)
+
     async def _stage_files(
         self, identity: Identity, files: list[FileInfo], site: str | None
     ) -> dict[int, StagingEstimate]:
@@ -335,7 +365,7 @@ class LookupService:
         # The broker checks the permission and the quota, and only for files that need a recall.
         file_ids = tuple(file.file_id for file in cold_files)
         try:
-            reply = await self._broker.call(StageFiles(file_ids, site), token=current_token.get(), timeout=PEER_TIMEOUT)
+            reply = await self._request_staging(StageFiles(file_ids, site))
         except UnavailableError:
             return dict.fromkeys(file_ids, StagingEstimate("the broker, which starts recalls, is unreachable"))
         return dict(zip(file_ids, reply, strict=True))
@@ -360,6 +390,7 @@ class LookupService:
         output = self._namespace.get_output(file.path) if is_output_path(file.path) else None
         if output and not is_reserved and (job := self._state.jobs.get(identity.job_id or 0)) and job.reduced_tasks:
             require_unchanged_inputs(job, output)
+        may_be_copied = bool(not (is_reserved or output) and site and self._servers.list_active_layouts(site))
         grant = self._authority.issue_grant(identity.user, file.content_id)
         located = LocatedFile(
             file.path,
@@ -367,7 +398,7 @@ class LookupService:
             FileLocation(file.content_id, file.size, grant, locations),
             is_complete=not output or output.is_complete or output.file_id != file.file_id,
             is_reserved=is_reserved,
-            is_provisional=usable[:1] != replicas[:1],
+            is_provisional=usable[:1] != replicas[:1] or (may_be_copied and all(each.site != site for each in usable)),
             partial_result=self._namespace.find_partial_result(output) if output and not is_reserved else None,
         )
         # A job's inputs cannot be replaced or removed.

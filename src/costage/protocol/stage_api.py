@@ -20,6 +20,8 @@ class StageFiles(ChangeRequest[list[StagingEstimate]], frozen=True):
     file_ids: tuple[int, ...]
     site: str | None
     """The reader's site."""
+    should_copy: bool = False
+    """Instead of recalling cold files, copy cached ones to `site`. A file that is being copied gets a `wait_reason`."""
 
     def list_subjects(self) -> list[str]:
         return []

@@ -201,6 +201,8 @@ class LocateFiles(Request[Locations], frozen=True):
     known_layout_digests: frozenset[int] = frozenset()
     leases: tuple[OutputLease, ...] = ()
     """None, or one for each path: locate these versions, and not the present ones."""
+    open_timeout: float | None = None
+    """Set if the caller is opening the first path: for how long it can wait for a copy at its site."""
 
 
 class ReportCorruption(Request[None], frozen=True):

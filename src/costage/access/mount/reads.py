@@ -72,7 +72,6 @@ class FileReads:
         try:
             source = open_input(self._session, node.path)
             if source.content_id == node.entry.content_id:
-                self._tree.recall_next_files(node.path)
                 return source
         except PathNotFoundError:
             pass

@@ -10,12 +10,10 @@ from typing import TypeVar
 
 from costage.access.mount.archive_names import ArchiveNames
 from costage.access.mount.nodes import Node, NodeTable
-from costage.access.mount.recall_ahead import RecallPredictor
 from costage.access.mount.spool import OutputSpool
 from costage.client.client import Client
 from costage.client.queries import run_query
 from costage.client.reservation_monitor import refuse_read
-from costage.client.session import LOOKUP_ATTEMPT_TIMEOUT
 from costage.model.errors import CostageError, PathNotFoundError, UnavailableError
 from costage.model.paths import is_output_path, is_within
 from costage.protocol.rpc_base import Request
@@ -55,7 +53,6 @@ class Tree:
         """The cluster has a directory only while it has a file below it."""
         self._permanent_directories: set[str] = set()
         self._input_entries: dict[str, Entry] = {}
-        self._recall_predictor = RecallPredictor()
         self._next_confirmation_at = 0.0
 
     def load_inputs(self, paths: list[str]) -> None:
@@ -161,7 +158,6 @@ class Tree:
             page = run_query(self._client.session, ListDirectory(path, start_after=cursor), path, self._client.timeout)
         except PathNotFoundError:
             page = Listing([], has_more=False)
-        self._recall_predictor.record_listing(path, page.entries)
         end = page.cursor if page.has_more else ""
 
         def select_entries(entries: list[Entry]) -> list[Entry]:
@@ -177,13 +173,6 @@ class Tree:
         while pages[-1].has_more:
             pages.append(self.fetch_page(path, pages[-1].searched_path))
         return [entry for page in pages for entry in page.entries]
-
-    def recall_next_files(self, opened_path: str) -> None:
-        if paths := self._recall_predictor.record_open(opened_path):
-            request = LocateFiles(paths, self._client.session.site, should_stage=True)
-            # The open of each file reports a lasting error, such as an exceeded quota.
-            with contextlib.suppress(CostageError):
-                self._client.session.call(request, timeout=LOOKUP_ATTEMPT_TIMEOUT)
 
     def is_name_constant(self, path: str) -> bool:
         """Return whether no other client can change the result of a lookup. A change of a job's input ends the job."""

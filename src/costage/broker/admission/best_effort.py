@@ -25,6 +25,8 @@ from costage.protocol.stage_api import StageFiles, StagingEstimate
 from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT
 
 _COPY_BATCH_SIZE = 100
+MAX_FILL_COUNT = 8
+"""The fills for readers without a job that a site has at once. They share its disks and links with those of jobs."""
 
 
 class BestEffortStager:
@@ -41,6 +43,7 @@ class BestEffortStager:
         self._space, self._stager, self._quotas = space, stager, quotas
         self._unchecked_ids: set[int] | None = None
         """The files whose recalls may lack a destination; None for all."""
+        self._fill_ids: dict[str, list[int]] = {}
         self._context.state.observers.append(self._observe_change)
         stager.copy_replicas = self.copy_replicas
 
@@ -64,6 +67,10 @@ class BestEffortStager:
         quotas = self._quotas
         files = self._context.namespace.get_files(request.file_ids)
         self._index.extend_columns(max(files, default=0))
+        if request.should_copy:
+            site = self._context.config.get_site(request.site or "").name
+            filling_ids = {key for key, file in files.items() if self._start_fill(now, identity, file, site)}
+            return [StagingEstimate(f"a copy to {site}" * (key in filling_ids)) for key in request.file_ids]
         file_ids = np.array(list(files), np.int64)
         cold_files = [
             files[file_id]
@@ -88,6 +95,26 @@ class BestEffortStager:
             for file_id in file_ids[self._index.get_reachable(file_ids) == 0].tolist()
         }
         return [estimates.get(file_id, StagingEstimate("")) for file_id in request.file_ids]
+
+    def _start_fill(self, now: float, identity: Identity, file: FileInfo, site: str) -> bool:
+        """Copy a cached file to `site` without evicting any retained one, and return whether it is on its way."""
+        identity.require_read(file.path)
+        index, bit = self._index, self._index.site_bits[site]
+
+        def is_filling(file_id: int) -> bool:
+            return bool((index.incomplete[file_id] ^ index.damaged[file_id] | index.pending[file_id]) & bit)
+
+        fill_ids = self._fill_ids[site] = list(filter(is_filling, self._fill_ids.get(site, ())))
+        index.use_times[file.file_id] = max(index.use_times[file.file_id], now)
+        if (
+            not (is_filling(file.file_id) or index.sealed[file.file_id] & bit)
+            and len(fill_ids) < MAX_FILL_COUNT
+            and index.get_reachable(np.array([file.file_id]))[0]
+            and site in self._list_sites(now, site)
+            and self._request_spare_replicas(now, site, [file], Allowance())
+        ):
+            fill_ids.append(file.file_id)
+        return is_filling(file.file_id)
 
     def _list_sites(self, now: float, first_site: str | None) -> list[str]:
         """Return the writable sites in order of the round trip from `first_site`."""
@@ -120,8 +147,8 @@ class BestEffortStager:
     def _get_recall_limit(self, site: str) -> float:
         return self._context.config.best_effort_fraction * self._space.cache.estimate_capacity(site)
 
-    def _find_limit_time(self, now: float, site: str, size: int) -> float:
-        return self._quotas.find_best_effort_time(now, site, size, self._get_recall_limit(site))
+    def _find_limit_time(self, now: float, user: str, site: str, size: int) -> float:
+        return self._quotas.find_best_effort_time(now, user, site, size, self._get_recall_limit(site))
 
     def _recall_files(
         self, now: float, user: str, files: list[FileInfo], reader_site: str | None
@@ -130,7 +157,7 @@ class BestEffortStager:
         sites = self._list_sites(now, reader_site)
         for allowance, site in itertools.product((UNRETAINED, UNNEEDED), sites):
             files = files and self._recall_to_site(now, user, files, site, allowance)
-        return {file.file_id: self._describe_obstacle(now, file, sites) for file in files}
+        return {file.file_id: self._describe_obstacle(now, user, file, sites) for file in files}
 
     def _recall_to_site(
         self, now: float, user: str, files: list[FileInfo], site: str, allowance: Allowance
@@ -141,7 +168,7 @@ class BestEffortStager:
         is_allowed = len(files) == 1 or size <= self._get_recall_limit(site)
         if (
             is_allowed
-            and self._find_limit_time(now, site, size) <= now
+            and self._find_limit_time(now, user, site, size) <= now
             and self._request_spare_replicas(now, site, files, allowance)
         ):
             self._quotas.charge_recalls(now, user, {file.file_id: file.size for file in files}, site)
@@ -151,9 +178,9 @@ class BestEffortStager:
         halves = files[: len(files) // 2], files[len(files) // 2 :]
         return [file for half in halves for file in self._recall_to_site(now, user, half, site, allowance)]
 
-    def _describe_obstacle(self, now: float, file: FileInfo, sites: list[str]) -> StagingEstimate:
+    def _describe_obstacle(self, now: float, user: str, file: FileInfo, sites: list[str]) -> StagingEstimate:
         config = self._context.config
-        limit_times = [time for site in sites if (time := self._find_limit_time(now, site, file.size)) > now]
+        limit_times = [time for site in sites if (time := self._find_limit_time(now, user, site, file.size)) > now]
         capacities = [
             sum(server.capacity for server in config.servers if server.site == site.name) for site in config.sites
         ]

@@ -18,6 +18,8 @@ from costage.model.state import Change
 from costage.model.units import format_duration, format_size
 
 _PERIODS_PER_WINDOW = 12
+RESERVE_FRACTION = 0.25
+"""By this part, a site's limit on best-effort recalls is higher for the users who have not caused most of them."""
 
 
 class _FileCharge(NamedTuple):
@@ -131,10 +133,15 @@ class RecallQuotas:
             now if not size or quota == math.inf else _find_time(now, self._list_user_charges(now, user), quota - size)
         )
 
-    def find_best_effort_time(self, now: float, site: str, size: int, limit: float) -> float:
+    def find_best_effort_time(self, now: float, user: str, site: str, size: int, limit: float) -> float:
         """Return when `size` more bytes are within `limit`. A larger file is admitted when it is the only one."""
         charges = [charge for charge in self._list_charges(now) if charge.best_effort_site == site]
-        return _find_time(now, charges, max(limit - size, 0))
+        # With its own charges counted twice, a user leaves as much of the reserve as it holds.
+        own_charges = [charge for charge in charges if charge.user == user]
+        return min(
+            _find_time(now, charges, max(limit - size, 0)),
+            _find_time(now, charges + own_charges, (1 + RESERVE_FRACTION) * limit - size),
+        )
 
     def describe_excess(self, user: str, size: int) -> str:
         quota = self.get_quota(user)

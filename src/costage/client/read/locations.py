@@ -207,7 +207,7 @@ class Locator:
     def _locate_files(self, files: list[RemoteFile]) -> None:
         version = self._monitor.version
         paths, is_strict = [file.path for file in files], files[0].requires_current_state
-        known_layouts = self._layouts
+        known_layouts, is_readable = self._layouts, files[0].is_located and files[0].source.replicas
         request = LocateFiles(
             paths,
             self._session.site,
@@ -215,6 +215,7 @@ class Locator:
             requires_current_state=is_strict,
             known_layout_digests=frozenset(digest for digest, _ in known_layouts.values()),
             leases=tuple(file.lease for file in files if file.lease),
+            open_timeout=None if is_readable else max(files[0].lookup_deadline - time.monotonic(), 0) / 2,
         )
         # The first attempt ends before the caller's timeout, so that the timeout's message can name the cause.
         remaining_times = [file.lookup_deadline - time.monotonic() for file in files if file.looked_up_at == -math.inf]

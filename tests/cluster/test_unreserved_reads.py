@@ -1,0 +1,90 @@
+"""What reads outside jobs cost the links and the drives."""
+
+import multiprocessing
+import time
+
+import fsspec
+import pytest
+
+import costage
+from costage.agent.best_effort import BURST_TIME
+from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
+from costage.testbed.tape_content import generate_content
+
+FILE_SIZE = 5_000_000
+READER_COUNT = 20
+
+
+@pytest.fixture(scope="module")
+def topology():
+    sites = Site("archive", 0, (Server(3),)), Site("east", 1, (Server(3),))
+    return Topology(sites, tape=Tape(drives=2, mount_time=0.5, seek_time=0.0))
+
+
+def stage_remotely(testbed, path, size=FILE_SIZE):
+    testbed.archive_files([ArchiveFile(path, size, "hot")])
+    testbed.run_command("east", ["costage", "stage", path, "--site", "archive", "--wait"], check=True)
+
+
+def count_link_bytes(testbed):
+    return sum(link.byte_count for link in testbed.get_status().links if link.destination == "east")
+
+
+def read_file(path, barrier=None):
+    if barrier:
+        barrier.wait()
+    assert costage.open(path).read() == generate_content(path, 0, FILE_SIZE)
+
+
+def read_at_once(path, reader_count):
+    barrier = (context := multiprocessing.get_context("fork")).Barrier(reader_count)
+    processes = [context.Process(target=read_file, args=(path, barrier)) for _ in range(reader_count)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    assert not any(process.exitcode for process in processes)
+
+
+def test_many_remote_readers_of_one_file_share_one_copy(testbed):
+    stage_remotely(testbed, "/data/hot/a")
+    byte_count = count_link_bytes(testbed)
+    testbed.run_function("east", read_at_once, "/data/hot/a", READER_COUNT)
+    assert count_link_bytes(testbed) - byte_count < 3 * FILE_SIZE
+
+
+def test_second_open_fills_the_file_and_a_running_reader_moves_to_the_copy(testbed):
+    def read_until_local(path):
+        with costage.open(path) as file:
+            file.read(100)
+            time.sleep(BURST_TIME)
+            assert costage.Client().stat(path).sites == ("archive",)
+            read_at_once(path, 1)
+
+            def has_local_source():
+                file.seek(0)
+                assert file.read() == generate_content(path, 0, FILE_SIZE)
+                return file._file.source.replicas[0].layout.site == "east"
+
+            wait_until(has_local_source, 30)
+
+    stage_remotely(testbed, "/data/hot/b")
+    testbed.run_function("east", read_until_local, "/data/hot/b")
+
+
+def test_remote_readers_do_not_need_the_fill(testbed):
+    stage_remotely(testbed, "/data/hot/c")
+    for server in testbed.list_processes("blockserver", "east"):
+        testbed.faults.pause_process(server.name)
+    testbed.run_function("east", read_at_once, "/data/hot/c", 3)
+
+
+def test_serial_opens_mount_each_cartridge_a_few_times(testbed):
+    def read_headers():
+        for item in fsspec.open_files("costage:///data/run/*.root"):
+            with item as file:
+                assert file.read(100) == generate_content(item.path, 0, 100)
+
+    testbed.archive_files(ArchiveFile(f"/data/run/{index:02}.root", 10**5, f"T{index % 4}") for index in range(24))
+    testbed.run_function("east", read_headers)
+    assert sum(event["event"] == "mount" and event["cartridge"] != "hot" for event in testbed.read_tape_log()) <= 12
