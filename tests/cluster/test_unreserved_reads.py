@@ -1,5 +1,6 @@
 """What reads outside jobs cost the links and the drives."""
 
+import json
 import multiprocessing
 import time
 
@@ -88,3 +89,18 @@ def test_serial_opens_mount_each_cartridge_a_few_times(testbed):
     testbed.archive_files(ArchiveFile(f"/data/run/{index:02}.root", 10**5, f"T{index % 4}") for index in range(24))
     testbed.run_function("east", read_headers)
     assert sum(event["event"] == "mount" and event["cartridge"] != "hot" for event in testbed.read_tape_log()) <= 12
+
+
+def test_pin_commands(testbed):
+    def run_costage(*arguments, **options):
+        return testbed.run_command("east", ["costage", *arguments], **{"check": True} | options)
+
+    testbed.archive_files([ArchiveFile("/data/pinned/a", FILE_SIZE, "hot")])
+    job_id = run_costage("stage", "/data/pinned", "--pin", "30d", "--wait").stdout.strip()
+    [pin] = json.loads(run_costage("pins", "--json").stdout)
+    assert (str(pin["id"]), pin["site"], pin["pinned_until"]) == (job_id, "east", pin["ended_at"] + 30 * 86400)
+    assert "/data/pinned" in run_costage("pins").stdout
+    assert "5 MB of" in run_costage("quota").stdout.splitlines()[-1]
+    run_costage("unpin", job_id)
+    assert json.loads(run_costage("pins", "--json").stdout) == []
+    assert run_costage("stage", "/data/pinned", "--pin", "30", check=False).returncode == 2

@@ -33,6 +33,7 @@ def select_jobs(state: ClusterState) -> Segment | None:
         for job_id, status in state.job_statuses.items()
         if status.state.is_final
         and job_id not in state.job_plans
+        and not status.pinned_until
         and not state.jobs[job_id].spec.environment  # A job of format 1 waits for its migration.
         and state.time - (status.ended_at or 0.0) >= JOB_ARCHIVAL_DELAY
     )

@@ -150,6 +150,7 @@ class BrokerContext:
             policy,
             output_quota=config.output_quota if policy.output_quota is None else policy.output_quota,
             recall_quota=config.recall_quota if policy.recall_quota is None else policy.recall_quota,
+            pin_quota=config.pin_quota if policy.pin_quota is None else policy.pin_quota,
         )
 
     def is_site_reachable(self, now: float, site: str) -> bool:

@@ -27,6 +27,7 @@ from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.supervisor import Replanner
 from costage.broker.admission.timeline import Timeline
 from costage.broker.cache.eviction import EvictionOrder
+from costage.broker.cache.pins import PinKeeper
 from costage.broker.cache.space import CacheSpace
 from costage.broker.cache.staging import Stager
 from costage.broker.context import SILENCE_TIMEOUT, Handlers
@@ -75,6 +76,7 @@ class Scheduler:
         self._gate = RecallGate(context, index, tape, self._quotas, self._prefetcher)
         self._supervisor = Replanner(context, index, self._dispatcher, self._lifecycle, self._proposer)
         self.best_effort = BestEffortStager(context, index, tape, self._space, self.stager, self._quotas)
+        self._pins = PinKeeper(context, index, self.cache, self.best_effort.request_spare_replicas)
         self._requests = JobRequests(context, index, self._lifecycle, self)
         handlers: Handlers = {
             **self._requests.handlers,
@@ -259,6 +261,7 @@ class Scheduler:
         self._quotas.remove_expired_charges(now)
         self._quotas.refund_cancelled_recalls()
         self.best_effort.redirect_recalls(now)
+        self._pins.handle_tick(now)
         self._supervisor.overruns.account_time(now)
         for site in sorted(self.stager.full_sites):
             self._supervisor.overruns.revoke_for_space(

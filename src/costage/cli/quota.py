@@ -14,7 +14,7 @@ def _format_use(size: int, quota: int | None) -> str:
 @click.command("quota")
 @json_option
 def command(as_json: bool) -> None:
-    """Show your limits on outputs and recalls, and your use of them."""
+    """Show your limits on outputs, recalls and pins, and your use of them."""
     quota = Client().get_quota()
     if as_json:
         return print_json(quota)
@@ -25,5 +25,6 @@ def command(as_json: bool) -> None:
             "reserved by your jobs": format_size(quota.reserved_output_size),
             "free output space of all users": format_size(quota.free_output_size),
             f"recalls in {format_duration(quota.recall_window)}": _format_use(quota.recall_size, quota.recall_quota),
+            "pins": _format_use(quota.pin_size, quota.pin_quota),
         }
     )

@@ -17,6 +17,7 @@ from costage.client.client import Client
 
 @click.command("stage")
 @add_stage_parameters
+@click.option("--pin", metavar="DURATION", help="Keep the files at the site for this long, such as 30d.")
 @wait_option
 @json_option
 def command(dataset: tuple[str, ...], files_from: str | None, wait: bool, as_json: bool, **options: Any) -> int:

@@ -45,6 +45,7 @@ def command(job: str, as_json: bool) -> None:
             "start deadline": format_time(status.start_deadline) if status.state == JobState.ADMITTED else None,
             "started": format_time(status.started_at),
             "ended": format_time(status.ended_at),
+            "pinned until": format_time(status.pinned_until),
             "finished tasks": f"{status.completed_task_count} of {status.task_count}" if status.task_count else None,
             "task files": status.task_directory if status.started_at and status.state != JobState.COMPLETED else None,
             "retries": status.attempt or None,

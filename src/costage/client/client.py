@@ -254,6 +254,11 @@ class Client:
         request = job_api.ListJobs(user, label, tuple(map(JobState, states)), include_finished, limit)
         return [Job(self.session, status) for status in self.session.call(request)]
 
+    def list_pins(self, *, user: str | None = None) -> list[Job]:
+        """Return the staging jobs that pin their files, or will once they complete."""
+        request = job_api.ListJobs(user, limit=job_api.MAX_LISTED_JOB_COUNT, has_pin=True)
+        return [Job(self.session, status) for status in self.session.call(request)]
+
     def cancel_jobs(self, job_ids: Iterable[int]) -> list[JobState]:
         """Cancel many jobs, in batches and in the given order. Return each job's state afterwards."""
         return [

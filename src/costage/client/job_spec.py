@@ -40,7 +40,7 @@ def _list_job_references(after: object) -> tuple[str, ...]:
     return tuple(map(str, references))
 
 
-class StageOptions(TypedDict, total=False):
+class _CommonOptions(TypedDict, total=False):
     site: str | None
     name: str | None
     label: str | None
@@ -48,7 +48,11 @@ class StageOptions(TypedDict, total=False):
     after: int | str | Iterable[int | str] | None
 
 
-class ReserveOptions(StageOptions, total=False):
+class StageOptions(_CommonOptions, total=False):
+    pin: str | None
+
+
+class ReserveOptions(_CommonOptions, total=False):
     workers: int | None
     rate: str | None
     time: str | None
@@ -70,6 +74,10 @@ class JobOptions(ReserveOptions, total=False):
     memory: str | None
     directory: PathArgument | None
     environment: Mapping[str, str] | None
+
+
+class _SpecOptions(StageOptions, JobOptions):
+    pass
 
 
 class RetryOptions(TypedDict, total=False):
@@ -101,7 +109,10 @@ def normalize_dataset(dataset: DatasetArgument) -> tuple[str, ...]:
 
 
 def build_job_spec(
-    kind: JobKind, dataset: DatasetArgument | None, command: Sequence[PathArgument] = (), **options: Unpack[JobOptions]
+    kind: JobKind,
+    dataset: DatasetArgument | None,
+    command: Sequence[PathArgument] = (),
+    **options: Unpack[_SpecOptions],
 ) -> JobSpec:
     _check_option_names(options, _OPTION_TYPES[kind])
     policy = options.get("on_revoke") or RevokePolicy.STOP
@@ -125,6 +136,7 @@ def build_job_spec(
         optional_output_globs=_parse_output_globs(options.get("optional_output")),
         uses_shared_directory=bool(options.get("shared_directory")),
         on_revoke=RevokePolicy(policy),
+        pin_duration=_parse_optional(parse_duration, options.get("pin")),
         allow_incomplete=bool(options.get("allow_incomplete")),
         **{name: value for name, value in resources.items() if value is not None},
     )

@@ -32,6 +32,7 @@ from costage.protocol.job_api import (
     ReadLogs,
     ReleaseReservation,
     RetryJob,
+    UnpinJob,
 )
 from costage.protocol.rpc_base import Request
 from costage.protocol.worker_api import IssueJobToken, ReportReadFailure
@@ -71,6 +72,10 @@ class Job:
 
     def cancel(self) -> JobView:
         return self._update_status(CancelJob(str(self.id)))
+
+    def unpin(self) -> JobView:
+        """End the pin of a staging job, or cancel the job if it is unfinished."""
+        return self._update_status(UnpinJob(str(self.id)))
 
     def retry(self, *, exclude: DatasetArgument = (), **resources: Unpack[RetryOptions]) -> "Job":
         """Run the unfinished tasks again, with the given `resources` and without the files of `exclude`.
@@ -228,7 +233,7 @@ class Job:
 
     def _update_status(
         self,
-        request: GetJob | CancelJob | ReleaseReservation,
+        request: GetJob | CancelJob | ReleaseReservation | UnpinJob,
         timeout: float = DEFAULT_CALL_TIMEOUT,
         site: str | None = None,
     ) -> JobView:

@@ -145,6 +145,9 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     """The largest fraction of a site's capacity that outputs may use."""
     best_effort_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.5
     """The largest fraction of a site's capacity that best-effort recalls may retain."""
+    pin_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.9)] = 0.25
+    """The largest fraction of a site's capacity that `stage --pin` may hold."""
+    pin_quota: Size | None = None
     output_quota: Size | None = None
     recall_quota: Size | None = None
     """Like `output_quota`, the limit of each user for whom `costage admin quota` has set none."""

@@ -97,6 +97,8 @@ class JobSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     """For a job with a name: by path, the digest of each script that the command names."""
     task_count: int | None = None
     """Set for a job without a dataset. Its tasks are scheduled like those of `files_per_task`, which it implies."""
+    pin_duration: float | None = None
+    """For a staging job: for how long after its completion its files are not evicted from its site."""
 
     def __post_init__(self) -> None:
         if self.task_count:
@@ -362,6 +364,8 @@ class JobStatus(Record, frozen=True):
     """Those of the tasks that have succeeded, in any attempt."""
     was_completed: bool = False
     """A restore has undone the job's completion, after which nothing tracked the changes to its outputs."""
+    pinned_until: float | None = None
+    """Set while a completed staging job pins its files. The job stays in the state for that long."""
 
 
 class TaskCompletion(Record, frozen=True):

@@ -434,6 +434,7 @@ class UserPolicy(Record, frozen=True):
     """Bytes per recall window."""
     ban_reason: str = ""
     """Unless it is empty, every request of the user is refused."""
+    pin_quota: int | None = None
 
 
 class Removal(Record, frozen=True):

@@ -7,6 +7,8 @@ from costage.model.jobs import JobKind, JobSpec, JobState, Notice, WorkerUsage
 from costage.protocol.batches import check_batch_length
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ReplyT, Request
 
+MAX_LISTED_JOB_COUNT = 100_000
+
 
 class JobView(msgspec.Struct, frozen=True, kw_only=True):
     """A job as users see it, and the output of `status --json`."""
@@ -41,6 +43,7 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     start_deadline: float | None = None
     started_at: float | None = None
     ended_at: float | None = None
+    pinned_until: float | None = None
     attempt: int = 0
     is_launched: bool = False
     """The site's agent has reported that this attempt runs."""
@@ -98,6 +101,8 @@ class ListJobs(BrokerRequest[list[JobView]], frozen=True):
     """A job's id, name, label or user."""
     offset: int = 0
     """With `is_by_start`, how many jobs to skip."""
+    has_pin: bool = False
+    """Select the jobs that pin their files, or will once they complete."""
 
 
 class JobChangeRequest(ChangeRequest[ReplyT], frozen=True):
@@ -126,6 +131,10 @@ class CancelJobs(ChangeRequest[list[JobState]], frozen=True):
 
 class ReleaseReservation(JobChangeRequest[JobView], frozen=True):
     """Complete a job of the kind RESERVE."""
+
+
+class UnpinJob(JobChangeRequest[JobView], frozen=True):
+    """End the pin of a staging job, or cancel the job if it is unfinished."""
 
 
 class ResourceChanges(msgspec.Struct, frozen=True):

@@ -318,6 +318,8 @@ class Quota(msgspec.Struct, frozen=True):
     recall_size: int
     recall_quota: int | None
     recall_window: float
+    pin_size: int = 0
+    pin_quota: int = 0
 
 
 class GetQuota(BrokerRequest[Quota], frozen=True):

@@ -111,7 +111,7 @@ class BestEffortStager:
             and len(fill_ids) < MAX_FILL_COUNT
             and index.get_reachable(np.array([file.file_id]))[0]
             and site in self._list_sites(now, site)
-            and self._request_spare_replicas(now, site, [file], Allowance())
+            and self.request_spare_replicas(now, site, [file], Allowance())
         ):
             fill_ids.append(file.file_id)
         return is_filling(file.file_id)
@@ -134,7 +134,7 @@ class BestEffortStager:
         stager.request_replicas(now, site, files, allowance)
         return True
 
-    def _request_spare_replicas(
+    def request_spare_replicas(
         self, now: float, site: str, files: list[FileInfo], allowance: Allowance = UNRETAINED
     ) -> bool:
         """Like `_request_replicas`, but only in space that no queued job has claimed."""
@@ -169,7 +169,7 @@ class BestEffortStager:
         if (
             is_allowed
             and self._find_limit_time(now, user, site, size) <= now
-            and self._request_spare_replicas(now, site, files, allowance)
+            and self.request_spare_replicas(now, site, files, allowance)
         ):
             self._quotas.charge_recalls(now, user, {file.file_id: file.size for file in files}, site)
             return []
@@ -223,7 +223,7 @@ class BestEffortStager:
         for file in self._context.namespace.get_files(itertools.islice(idle_ids, _COPY_BATCH_SIZE)).values():
             for site in sites:
                 is_candidate = not index.sealed[file.file_id] & index.site_bits[site]
-                if is_candidate and self._request_spare_replicas(now, site, [file], allowance):
+                if is_candidate and self.request_spare_replicas(now, site, [file], allowance):
                     break
 
     def redirect_recalls(self, now: float) -> None:

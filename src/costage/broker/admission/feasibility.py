@@ -1,4 +1,4 @@
-"""Whether a job could run in an idle cluster with empty caches."""
+"""Whether a job could run in an idle cluster whose caches have only outputs, and with or without users' pins."""
 
 import math
 from weakref import WeakKeyDictionary
@@ -18,10 +18,12 @@ from costage.model.errors import JobRefusedError
 from costage.model.jobs import ANY_SITE, Job, JobKind
 from costage.model.records import ServerState
 from costage.model.striping.geometry import get_stored_size
-from costage.model.units import format_rate, format_size
+from costage.model.units import format_duration, format_rate, format_size
 
 _FILL_FRACTIONS = (1.0, 0.95, 0.85, 0.6)
 """Files never spread evenly over servers, so a plan that fills a site may need to leave a margin."""
+_PIN_MARGIN = 1.2
+"""For the same reason, pins count with this factor. A job that passed without fitting would claim space in vain."""
 
 
 def _count_required_workers(job_input: JobInput) -> int:
@@ -42,8 +44,8 @@ class FeasibilityCheck:
     ) -> None:
         self._context, self._index, self._space, self._forecast = context, index, space, forecast
         self._placer = Placer(context.config, index, space.cache)
-        self._results: WeakKeyDictionary[JobInput, tuple[int, dict[str, SiteMasks]]] = WeakKeyDictionary()
-        """The version of the forecast, and the sources by site."""
+        self._results: WeakKeyDictionary[JobInput, tuple[object, dict[str, SiteMasks]]] = WeakKeyDictionary()
+        """The version of the forecast and the pins, and the sources by site."""
         self._silence_times = {agent.site: context.started_at for agent in context.config.agents}
         """By site whose agent was recently silent, when it last was. Acknowledged jobs wait for its lost servers."""
 
@@ -58,15 +60,36 @@ class FeasibilityCheck:
 
     def _find_sources(self, job_input: JobInput) -> dict[str, SiteMasks]:
         version, plans = self._results.get(job_input, (-1, {}))
-        if version != self._forecast.version or not plans:
-            sites = (site for site in self.list_sites(job_input.job.site) if self._has_slots(job_input, site))
-            plans = {site: plan.sources for site in sites if (plan := self._place_in_empty_cache(job_input, site))}
-            self._results[job_input] = self._forecast.version, plans
+        if version != (present_version := (self._forecast.version, *self._index.user_pin_sizes.values())) or not plans:
+            plans = self._place_at_sites(job_input, has_pins=True)
+            self._results[job_input] = present_version, plans
         return plans
+
+    def _place_at_sites(self, job_input: JobInput, *, has_pins: bool) -> dict[str, SiteMasks]:
+        sites = (site for site in self.list_sites(job_input.job.site) if self._has_slots(job_input, site))
+        return {site: plan.sources for site in sites if (plan := self._place_in_empty_cache(job_input, site, has_pins))}
+
+    def _fits_without_pins(self, job_input: JobInput) -> bool:
+        return any(self._index.user_pin_sizes.values()) and bool(self._place_at_sites(job_input, has_pins=False))
+
+    def find_pin_conflict(self, now: float, job_input: JobInput) -> WaitReason | None:
+        """Return why a job without an idle plan waits, if it would have one after the pins have ended."""
+        if not self._fits_without_pins(job_input):
+            return None
+        job, sizes = job_input.job, self._index.user_pin_sizes
+        sites = self.list_sites(job.site) if job.spec.kind is JobKind.STAGE else list(sizes)
+        statuses = (each for each in self._context.state.job_statuses.values() if each.site in sites)
+        end = max((status.pinned_until or now for status in statuses), default=now)
+        size_text = ", ".join(f"{format_size(sizes[site])} at {site}" for site in sites if sizes[site])
+        text = (
+            f"needs {format_size(job_input.sizes[_select_required_files(job_input)].sum())} of cache, which does not "
+            f"fit beside users' pins of {size_text}; the last of them ends in {format_duration(max(end - now, 0))}"
+        )
+        return WaitReason(WaitCause.PINS, text)
 
     def find_refusal(self, job_input: JobInput) -> WaitReason | None:
         """Return why the job can never run."""
-        if self._find_sources(job_input):
+        if self._find_sources(job_input) or self._fits_without_pins(job_input):
             return None
         reason = self.explain_infeasibility(job_input)
         return reason if reason.code is WaitCause.SLOTS or not self.find_outage(job_input.job) else None
@@ -102,32 +125,44 @@ class FeasibilityCheck:
         network_rate = get_source_capacity(self._forecast.get_ceilings().__getitem__, source, site)
         return min(network_rate, self._forecast.get_streaming_ceiling(source, dataset_size, read_fraction))
 
-    def _place_in_empty_cache(self, job_input: JobInput, site: str) -> Proposal | None:
+    def _place_in_empty_cache(self, job_input: JobInput, site: str, has_pins: bool) -> Proposal | None:
         if (job := job_input.job).has_empty_input:
             return Proposal(job_input, site, np.zeros(0, self._index.mask_type), {})
 
         def get_reader_limit(source: str) -> float:
             return self._get_source_ceiling(source, site, job.total_size, job.spec.read_fraction) / job.rate
 
-        sizes = {name: self._space.get_input_capacity(name) for name in self._index.site_bits}
-        attempts = [{name: math.inf if size and name == site else 0 for name, size in sizes.items()}]
+        sizes = {
+            name: self._get_capacity(name) - has_pins * _PIN_MARGIN * pin_size
+            for name, pin_size in self._index.user_pin_sizes.items()
+        }
+        attempts = [{name: math.inf if size > 0 and name == site else 0 for name, size in sizes.items()}]
         attempts += ({name: size * fraction for name, size in sizes.items()} for fraction in _FILL_FRACTIONS)
-        held = np.zeros(len(job_input.sizes), self._index.mask_type)
+        no_sites = np.zeros(len(job_input.sizes), self._index.mask_type)
+        held = self._index.user_pins[job_input.file_ids] if has_pins else no_sites
         for budgets in attempts:
-            limits, window = (held, budgets.__getitem__, get_reader_limit), Proposal(job_input, site, held, {})
+            limits, window = (held, budgets.__getitem__, get_reader_limit), Proposal(job_input, site, no_sites, {})
             plan = (
                 self._placer.place_tasks(window, _select_required_files(job_input), *limits)
                 if job_input.job.spec.files_per_task
                 else self._placer.place_files(job_input, site, *limits)
             )
-            if plan and plan.uses and all(self._fits_empty_site(plan, name) for name in plan.uses):
+            if plan and plan.uses and all(self._fits_empty_site(plan, name, has_pins) for name in plan.uses):
                 return plan
         return None
 
-    def _fits_empty_site(self, plan: Proposal, site: str) -> bool:
+    def _get_capacity(self, site: str) -> int:
+        return max(self._space.cache.estimate_capacity(site) - self._context.space.output_sizes[site], 0)
+
+    def _fits_empty_site(self, plan: Proposal, site: str, has_pins: bool) -> bool:
         cache, job_input, selection = self._space.cache, plan.job_input, plan.sources == self._index.site_bits[site]
         if not (layouts := cache.list_layouts(site)):
             return False
+        if pin_size := has_pins * self._index.user_pin_sizes[site]:
+            selection &= self._index.user_pins[job_input.file_ids] & self._index.site_bits[site] == 0
+            factor = cache.estimate_capacity(site) / max(self._get_capacity(site) - _PIN_MARGIN * pin_size, 1)
+            demand = cache.compute_demand(site, Contents(job_input.content_ids[selection], job_input.sizes[selection]))
+            return cache.fits_empty_site({name: int(factor * size) for name, size in demand.items()})
         # A server has at most one block of each stripe. The exact demand would take a third of a submission's time.
         size_bound = 2 * plan.uses[site].size + len(selection) * get_stored_size(1)
         return cache.fits_empty_site(
@@ -184,7 +219,7 @@ class FeasibilityCheck:
             )
         is_stage = job.spec.kind is JobKind.STAGE
         sources = sites if is_stage else list(self._index.site_bits)
-        sizes = {name: self._space.get_input_capacity(name) for name in sources}
+        sizes = {name: self._get_capacity(name) for name in sources}
         size_text = ", ".join(f"{format_size(max(size, 0))} at {name}" for name, size in sizes.items())
         rates = {name: self._get_source_ceiling(name, site, job.total_size, job.spec.read_fraction) for name in sources}
         rate_text = ", ".join(f"{format_rate(rate)} from {name}" for name, rate in rates.items())

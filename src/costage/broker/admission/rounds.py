@@ -221,6 +221,8 @@ class PlanningRound:
         job, now = job_input.job, self.timeline.now
         if job.site != ANY_SITE and not self._context.is_site_reachable(now, job.site):
             return Assessment(describe_silence(self._context, now, job.site))
+        if reason := self._feasibility.find_pin_conflict(now, job_input):
+            return Assessment(reason)
         code, text = self._feasibility.explain_infeasibility(job_input)
         return Assessment(WaitReason(code, f"{text} while {self._feasibility.find_outage(job)}"))
 
@@ -274,6 +276,7 @@ class PlanningRound:
         elif plans := self._feasibility.list_idle_plans(job_input):
             self._apply_decision(self._decide_with_shifts(self.decider.decide_job, plans, urgency, promised_size))
         else:
+            self._space.release_claims(job.job_id)
             lifecycle.assessments[job.job_id] = self.preview_job(job_input)
 
     def _decide_with_shifts(self, decide: Callable[[*ArgumentTs], Decision], *arguments: *ArgumentTs) -> Decision:

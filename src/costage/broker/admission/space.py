@@ -134,7 +134,8 @@ class SpacePlanner:
             )
 
     def get_input_capacity(self, site: str) -> int:
-        return max(self.cache.estimate_capacity(site) - self._context.space.output_sizes[site], 0)
+        used_size = self._context.space.output_sizes[site] + self._index.user_pin_sizes[site]
+        return max(self.cache.estimate_capacity(site) - used_size, 0)
 
     def fits_site(self, job_input: JobInput, site: str) -> bool:
         """Return whether each server of `site` can hold its part of the dataset, beside the saved outputs."""
@@ -301,6 +302,8 @@ class SpacePlanner:
         queued_size = max(self.get_input_capacity(site) - free_size - pinned_size, 0)
         text = f"needs {format_size(size)} of cache at {site}; {format_size(free_size)} free, "
         text += f"{format_size(pinned_size)} pinned by admitted jobs"
+        if user_pin_size := self._index.user_pin_sizes[site]:
+            text += f", {format_size(user_pin_size)} by users"
         if (claim := self.claims.get(site)) and claim.job_id != job_input.job.job_id:
             return WaitReason(WaitCause.CACHE, f"{text}, and job {claim.job_id} has booked the next free space")
         return WaitReason(WaitCause.CACHE, f"{text}, {format_size(queued_size)} kept for queued jobs or not recallable")

@@ -31,7 +31,9 @@ class Tier(enum.IntEnum):
     """A last replica that a queued job needs, and that a mover can deliver again from its spool."""
     QUEUED_LAST = 6
     """Its eviction costs a queued job a recall."""
-    PROTECTED = 7
+    USER_PINNED = 7
+    """Only an output that has no other space evicts it."""
+    PROTECTED = 8
 
 
 class Allowance(NamedTuple):
@@ -139,11 +141,13 @@ class EvictionOrder:
         is_damaged, is_fragment = index.damaged[file_ids] & bit > 0, index.find_needed_fragments(file_ids)
         is_unused = is_damaged | ((incomplete & bit > 0) & (sealed | pinned | durable == 0))
         is_abandoned = is_unused & ~is_fragment & ~index.is_recalling[file_ids]
-        is_queued = self.get_urgencies(file_ids) > 0
+        is_queued, is_user_pinned = self.get_urgencies(file_ids) > 0, index.user_pins[file_ids] & bit > 0
         cases = (
             ((pinned | durable) & bit > 0, Tier.PROTECTED),
             (is_abandoned, Tier.SURPLUS),
             ((sealed & bit == 0) & ~is_damaged, Tier.PROTECTED),
+            (is_user_pinned & (is_required & ~is_surplus | (not is_urgent)), Tier.PROTECTED),
+            (is_user_pinned, Tier.USER_PINNED),
             (is_surplus & (self.get_queued_sites(file_ids) & bit > 0), Tier.QUEUED_SURPLUS),
             (is_surplus, Tier.SURPLUS),
             (is_required, Tier.PROTECTED),

@@ -36,6 +36,10 @@ class ReplicaColumns:
         self.pending: SiteMasks = np.zeros(0, self.mask_type)
         """Space is promised, and the replica is created once the evictions for it are confirmed."""
         self.pinned: SiteMasks = np.zeros(0, self.mask_type)
+        self.user_pins: SiteMasks = np.zeros(0, self.mask_type)
+        """Those of `stage --pin`, whereas `pinned` has those of bookings."""
+        self.user_pin_sizes: dict[str, int] = {}
+        """By site, their footprint."""
         self.waiting_counts = np.zeros(0, np.int16)
         """How many distinct datasets of waiting jobs have the file."""
         self.is_recalling: Booleans = np.zeros(0, np.bool_)

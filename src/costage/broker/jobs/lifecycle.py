@@ -108,6 +108,8 @@ class JobLifecycle:
 
     def launch_job(self, now: float, booking: Booking) -> None:
         if booking.job.spec.kind is JobKind.STAGE:
+            if duration := booking.job.spec.pin_duration:
+                self._context.apply(replace(self._statuses[booking.job.job_id], pinned_until=now + duration))
             self.end_job(now, booking.job.job_id, JobState.COMPLETED)
             return
         status = self._statuses[booking.job.job_id]

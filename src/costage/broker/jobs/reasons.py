@@ -19,6 +19,7 @@ class WaitCause(enum.StrEnum):
     SCAN_RATE = "scan_rate"
     LINK = "link"
     CACHE = "cache"
+    PINS = "pins"
     OUTPUT_SPACE = "output_space"
     TAPE = "tape"
     STAGING = "staging"

@@ -18,6 +18,7 @@ from costage.broker.jobs.datasets import (
 from costage.broker.jobs.dependencies import JobDependencies
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.lifecycle import JobLifecycle
+from costage.broker.jobs.pin_quotas import check_pin
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason
 from costage.broker.jobs.repetitions import check_repetition
 from costage.broker.jobs.retries import change_resources, exclude_files, require_stopped_workers, require_unread_outputs
@@ -55,6 +56,7 @@ from costage.model.tasks import (
 )
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import (
+    MAX_LISTED_JOB_COUNT,
     CancelJob,
     CancelJobs,
     GetJob,
@@ -64,13 +66,13 @@ from costage.protocol.job_api import (
     ResourceChanges,
     RetryJob,
     SubmitJob,
+    UnpinJob,
 )
 from costage.store.environments import RETRY_WINDOW, may_run_again
 from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT
 
 MAX_QUEUED_JOB_COUNT = 20_000
 MAX_QUEUED_JOB_COUNT_PER_USER = 5_000
-MAX_LISTED_JOB_COUNT = 100_000
 MAX_LISTED_COMMAND_SIZE = 8 * 2**20
 LONG_QUEUE_JOB_COUNT = 200
 _BURST_RATE = 20
@@ -109,6 +111,7 @@ class JobRequests:
             CancelJob: self._cancel_job,
             CancelJobs: self._cancel_jobs,
             ReleaseReservation: self._release_reservation,
+            UnpinJob: self._unpin_job,
             RetryJob: self._retry_job,
             SetJobPriority: self._set_priority,
         }
@@ -146,6 +149,7 @@ class JobRequests:
 
     def _check_input(self, identity: Identity, job_input: JobInput) -> JobInput:
         check_access(self._context.namespace, self._index, identity, job_input.job)
+        check_pin(self._context, job_input.job)
         self._previewer.check_job(job_input)
         return job_input
 
@@ -184,6 +188,7 @@ class JobRequests:
         after_ids = {self._require_readable_job(identity, reference)[0].job_id for reference in request.spec.after}
         job = replace(build_job(now, self._context, identity, request), after_ids=tuple(sorted(after_ids)))
         check_output_size(self._context, job)
+        check_pin(self._context, job)
         job, environment_entries = self._context.environment_cipher.detach_environment(job)
         job_input, assessment = None, Assessment(self.dependencies.find_wait_reason(job))
         warning = ""
@@ -234,10 +239,11 @@ class JobRequests:
         matches = [
             (job, status)
             for job_id, status in self._state.job_statuses.items()
-            if status.state in states
+            if (status.state in states or (request.has_pin and status.pinned_until))
             and request.user in (None, (job := self._state.jobs[job_id]).user)
             and request.label in (None, job.spec.label)
             and (not request.search or request.search in (str(job_id), job.spec.name, job.spec.label, job.user))
+            and (job.spec.pin_duration or not request.has_pin)
         ]
         if any(state.is_final for state in states):
             self._context.namespace.require_segments(SegmentKind.JOBS)
@@ -296,6 +302,15 @@ class JobRequests:
             self._lifecycle.end_job(now, job.job_id, state)
         return self._build_view(*self._require_job(identity, request.job))
 
+    def _unpin_job(self, now: float, identity: Identity, request: UnpinJob) -> JobView:
+        job, status = self._require_job(identity, request.job)
+        self._require_job_scope(identity, "cancel", job)
+        if not job.spec.pin_duration:
+            raise UsageError(f"job {job.job_id} was not submitted with --pin")
+        if status.pinned_until:
+            self._context.apply(replace(status, pinned_until=None))
+        return self._cancel_job(now, identity, CancelJob(request.job))
+
     def _retry_job(self, now: float, identity: Identity, request: RetryJob) -> JobView:
         job, status = self._require_job(identity, request.job)
         identity.require_jobs("create", job.user)
@@ -329,6 +344,7 @@ class JobRequests:
         require_unread_outputs(self._context, job, status)
         check_access(self._context.namespace, self._index, identity, job)
         check_output_size(self._context, job)
+        check_pin(self._context, job)
         if job.is_resolved and request.resources != ResourceChanges():
             indexes = None if job.spec.files_per_task else list_unfinished_tasks(job, status) or None
             job_input = JobInput(job, self._context.namespace.get_columns(job.file_ids), indexes)
@@ -407,6 +423,7 @@ class JobRequests:
             start_deadline=booking.plan.start_deadline if booking else None,
             started_at=status.started_at,
             ended_at=status.ended_at,
+            pinned_until=status.pinned_until,
             attempt=status.attempt,
             is_launched=status.is_launched,
             task_count=count_tasks(job),

@@ -41,6 +41,7 @@ def validate_spec(spec: JobSpec) -> None:
         ("task count", spec.task_count, MAX_TASK_COUNT),
         ("rate in bytes per second", spec.rate, 1e15),
         ("time limit in seconds", spec.time_limit, MAX_TIME_LIMIT),
+        ("pin duration in seconds", spec.pin_duration, MAX_TIME_LIMIT),
         ("CPU count", spec.cpu_count, 2**16),
         ("memory size in bytes", spec.memory_size, 2**60),
         ("output size in bytes", spec.output_size or None, 2**60),
@@ -52,6 +53,8 @@ def validate_spec(spec: JobSpec) -> None:
     if spec.files_per_task and (spec.process_count or spec.kind is not JobKind.COMPUTE):
         option = "--tasks" if spec.task_count else "--files-per-task"
         raise UsageError(f"{option} needs a command, and one process a worker: omit --processes")
+    if spec.pin_duration and spec.kind is not JobKind.STAGE:
+        raise UsageError(f"--pin is an option of stage, not of a {spec.kind} job")
     if spec.task_count and (spec.dataset or spec.secondary or spec.rate or spec.read_fraction):
         raise UsageError(
             "a job with --tasks reserves no files: omit the dataset, --secondary, --rate and --read-fraction"

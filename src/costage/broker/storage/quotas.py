@@ -4,6 +4,7 @@ import math
 from collections import Counter
 
 from costage.broker.context import BrokerContext
+from costage.broker.jobs.pin_quotas import get_pin_quota, sum_pinned_size
 from costage.broker.jobs.reasons import WaitCause, WaitReason
 from costage.broker.storage.durability import get_output_allowance
 from costage.broker.storage.space import compute_data_capacity
@@ -103,4 +104,6 @@ def get_quota(context: BrokerContext, now: float, identity: Identity, request: G
         recall_size=sum(charge.size for charge in charges if charge.expires_at > now),
         recall_quota=context.get_user_policy(identity.user).recall_quota,
         recall_window=context.config.recall_window,
+        pin_size=sum_pinned_size(context, identity.user),
+        pin_quota=get_pin_quota(context, identity.user),
     )

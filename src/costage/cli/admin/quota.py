@@ -44,13 +44,20 @@ def _list_output_owners(session: Session) -> tuple[str, ...]:
 @add_config_option
 @click.option("--outputs", help="The limit on saved outputs, such as 500GB, or 'default'.")
 @click.option("--recalls", help="The limit on bytes recalled in one recall window, such as 20TB, or 'default'.")
+@click.option("--pins", help="The limit on pinned bytes, such as 10TB, or 'default'.")
 @click.option("--share", type=float, help="The user's weight in the fair-share order; the default is 1.")
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 def command(
-    user: str | None, config_path: Path, outputs: str | None, recalls: str | None, share: float | None, as_json: bool
+    user: str | None,
+    config_path: Path,
+    outputs: str | None,
+    recalls: str | None,
+    pins: str | None,
+    share: float | None,
+    as_json: bool,
 ) -> None:
     """Show the users' quotas, or change those of USER."""
-    texts = {"output_quota": outputs, "recall_quota": recalls}
+    texts = {"output_quota": outputs, "recall_quota": recalls, "pin_quota": pins}
     changes: dict[str, Any] = {field: _parse_quota(text) for field, text in texts.items() if text is not None}
     if share is not None:
         changes["share"] = share
@@ -70,9 +77,10 @@ def command(
     if as_json:
         print_json([msgspec.structs.asdict(policy) | {"output_size": sizes[policy.user]} for policy in policies])
         return
-    rows = [("USER", "SHARE", "OUTPUTS", "OUTPUT QUOTA", "RECALL QUOTA")]
+    rows = [("USER", "SHARE", "OUTPUTS", "OUTPUT QUOTA", "RECALL QUOTA", "PIN QUOTA")]
     for policy in policies:
         output_quota = _format_quota(policy.output_quota, config.output_quota, _DEFAULT)
         recall_quota = _format_quota(policy.recall_quota, config.recall_quota)
-        rows.append((policy.user, f"{policy.share:g}", format_size(sizes[policy.user]), output_quota, recall_quota))
+        quotas = output_quota, recall_quota, _format_quota(policy.pin_quota, config.pin_quota, _DEFAULT)
+        rows.append((policy.user, f"{policy.share:g}", format_size(sizes[policy.user]), *quotas))
     print_table(rows)
