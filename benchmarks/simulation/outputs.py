@@ -60,8 +60,8 @@ class OutputModel:
             except (UnavailableError, UploadExpiredError):
                 self.save_output(plan, size, on_completion)
                 continue
-            self._network.writes[plan.site, first_site].append(Transfer(size, lambda: None))
-            self._network.writes[plan.site, second_site].append(Transfer(size, on_completion))
+            self._network.writes[plan.site, first_site].append(Transfer(size, lambda: None, plan.job_id))
+            self._network.writes[plan.site, second_site].append(Transfer(size, on_completion, plan.job_id))
         for job_id in [job_id for job_id in self._paths if self._state.job_statuses[job_id].state.is_final]:
             for path in self._paths.pop(job_id):
                 self._call(RemoveOutput(path), Identity(self._state.jobs[job_id].user))

@@ -10,8 +10,6 @@ from costage.model.records import Recall, Replica, ReplicaState
 from costage.model.state import Change, ClusterState
 from costage.protocol.service_api import AgentReport, DiskLoad, ReplicaKey, ServerHeartbeat
 
-_WRITE_FACTOR = 1.25
-"""Disk bytes for each written byte, with parity."""
 _MIN_FILL_FRACTION = 0.02
 
 
@@ -83,7 +81,7 @@ class SiteModel:
             self._disk_loads[run.plan.job_id] = DiskLoad(
                 served_rate / self.disk_rate, speeds[run] * rates[run] * run.profile.link_factor
             )
-        self.spare_rate = max(free_rate, _MIN_FILL_FRACTION * total_rate) / _WRITE_FACTOR
+        self.spare_rate = max(free_rate, _MIN_FILL_FRACTION * total_rate)
         return speeds
 
     @property
@@ -121,7 +119,7 @@ class SiteModel:
             link_loads={link[1]: rate for link, rate in network.read_rates.items() if link[0] == self.name != link[1]},
             usable_cpu_count=self.usable_cpu_count,
             disk_loads=self._disk_loads,
-            writing_disk_count=_WRITE_FACTOR * network.write_rates[self.name] / (self.disk_rate or float("inf")),
+            writing_disk_count=network.write_rates[self.name] / (self.disk_rate or float("inf")),
         )
         self._sealed.clear()
         self._deleted.clear()

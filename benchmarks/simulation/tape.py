@@ -111,7 +111,8 @@ class MoverModel:
         file, layout = command.file, self.scheduler.cluster_map.layouts[command.destination.layout_id]
         self._sends[file.file_id] = command
         size = file.size * (1 + layout.parity_count / layout.data_count)
-        self._network.writes[self._mover.site, command.destination.site].append(Transfer(size, finish_send))
+        transfer = Transfer(size, finish_send, self._mover.name, disk_factor=1)
+        self._network.writes[self._mover.site, command.destination.site].append(transfer)
 
 
 class MountPolicy(NamedTuple):
