@@ -12,6 +12,7 @@ import pytest
 import costage
 from benchmarks.reading.cluster import stage_dataset
 from benchmarks.reading.worker import Load, iterate_requests, read_request
+from costage.protocol.read_lease_api import READ_LEASE_DURATION
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 
@@ -151,6 +152,7 @@ def test_lookups_that_need_etcd_delay_no_read_of_a_cached_file(testbed, sizes, t
     with run_readers(testbed, sizes, tmp_path):
         for process in testbed.list_processes("etcd"):
             testbed.faults.pause_process(process.name)
+        time.sleep(READ_LEASE_DURATION)  # Until then, these lookups need no etcd.
         assert testbed.run_function("east", read_beside_blocked_opens) == [True] * 3
 
 
