@@ -1,5 +1,6 @@
 """The dimuon analysis and the recipes."""
 
+import hashlib
 import io
 import re
 import shutil
@@ -15,6 +16,7 @@ import uproot
 
 import costage
 from costage.model.identity import Identity
+from costage.testbed.interfaces import run_mount
 from tests.programs import INTERFACE_TOPOLOGY, require_programs
 
 pytestmark = require_programs("fusermount3")
@@ -70,9 +72,14 @@ def run_guide_recipe(testbed, directory):
     return testbed.run_function("east", read_outputs, re.search(r"/outputs/demo/\d+", result.stderr)[0])
 
 
-def run_recipe(testbed, title):
+def run_recipe_commands(testbed, title, **variables):
     script = re.search(f"## {title}\n.*?```sh\n(.*?)```", (EXAMPLES / "recipes/README.md").read_text(), re.DOTALL)[1]
-    result = testbed.run_command("east", ["sh", "-c", script], cwd=EXAMPLES / "recipes", check=True, timeout=200)
+    options = {"cwd": EXAMPLES / "recipes", "env": variables, "check": True, "timeout": 200}
+    return testbed.run_command("east", ["sh", "-ec", script], **options)
+
+
+def run_recipe(testbed, title, **variables):
+    result = run_recipe_commands(testbed, title, **variables)
     return testbed.run_function("east", read_outputs, f"/outputs/demo/{int(result.stdout)}")
 
 
@@ -86,10 +93,34 @@ def test_rdataframe_recipe_of_the_user_guide(testbed, event_directory, tmp_path)
     check_histograms(run_guide_recipe(testbed, tmp_path), f"{event_directory}/[01].root")
 
 
-def check_histograms(files, pattern):
+def compute_expected_counts(pattern):
     values = ak.flatten(uproot.concatenate(f"{pattern}:Events", "Muon_pt").Muon_pt).to_numpy()
-    counts = sum(uproot.open(file)["pt"].values() for file in files)
-    assert counts.tolist() == np.histogram(values, 100, (0, 100))[0].tolist()
+    return np.histogram(values, 100, (0, 100))[0].tolist()
+
+
+def check_histograms(files, pattern):
+    assert sum(uproot.open(file)["pt"].values() for file in files).tolist() == compute_expected_counts(pattern)
+
+
+@require_programs("apptainer")
+def test_container_recipe_reads_the_mount(testbed, event_directory, tmp_path):
+    program = shutil.which("sha256sum")
+    for path in [program, *re.findall(r"/\S+", subprocess.check_output(["ldd", program], text=True))]:
+        (tmp_path / path[1:]).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(path, tmp_path / path[1:])
+    digests = [file.read().split()[0].decode() for file in run_recipe(testbed, "Container", IMAGE=str(tmp_path))]
+    assert digests == [hashlib.sha256(path.read_bytes()).hexdigest() for path in sorted(event_directory.iterdir())]
+
+
+def test_snakemake_recipe_reruns_only_what_is_missing(testbed, event_directory, tmp_path):
+    with run_mount(testbed, "east", tmp_path):
+        results = tmp_path / "outputs/demo"
+        run_recipe_commands(testbed, "Snakemake", MOUNT=str(tmp_path))
+        assert "Nothing to be done" in run_recipe_commands(testbed, "Snakemake", MOUNT=str(tmp_path)).stderr
+        testbed.run_command("east", ["rm", results / "muons/3.npy", results / "muons-sum.npy"], check=True)
+        assert "2 of 2 steps" in run_recipe_commands(testbed, "Snakemake", MOUNT=str(tmp_path)).stderr
+    content = testbed.run_function("west", lambda: costage.open("/outputs/demo/muons-sum.npy").read())
+    assert np.load(io.BytesIO(content)).tolist() == compute_expected_counts(f"{event_directory}/*.root")
 
 
 def test_nexus_recipe_reads_the_sources_of_virtual_datasets(testbed, tmp_path):
