@@ -19,7 +19,7 @@ import costage.protocol
 from costage.model.config import split_address
 from costage.model.identity import Identity
 from costage.model.jobs import JobSpec
-from costage.protocol import block, job_api, rpc_base, stage_api, tls, upload_api, user_api, worker_api
+from costage.protocol import block, job_api, rpc_base, stage_api, tape_api, tls, upload_api, user_api, worker_api
 from costage.protocol.conditions import Condition
 from costage.testbed import LinkConditions, Tape, Topology, User, wait_until
 from tests.programs import pause_processes
@@ -350,6 +350,7 @@ def test_fuzzed_requests_cause_no_internal_error_and_reach_no_privileged_handler
     def list_defects(address):
         headers = rpc_base.build_headers(Path(os.environ["BEARER_TOKEN_FILE"]).read_text())
         user_types = rpc_base.list_request_types(user_api, stage_api, upload_api, job_api, worker_api)
+        user_types.append(tape_api.ListArchiveRequests)
         defects = {}
         for request in generate_requests(random.Random(0)):
             name = type(request).__name__

@@ -56,6 +56,7 @@ from costage.protocol.user_api import (
     StatPath,
     describe_lost_output,
 )
+from costage.store.access import add_granted_paths
 from costage.store.follower import StateFollower
 from costage.store.job_outputs import require_unchanged_inputs
 from costage.store.output_names import check_output_name
@@ -133,7 +134,8 @@ class LookupService:
             foreign_paths := [path for path in paths if is_output_path(path) and not identity.can_read(path)]
         ):
             await self._confirm_state(foreign_paths)
-        return self._state.add_shared_paths(identity)
+        has_outputs = any(map(is_output_path, paths))
+        return add_granted_paths(self._namespace, self._state, identity) if has_outputs else identity
 
     async def stat_path(self, identity: Identity, request: StatPath) -> Entry:
         path = normalize_path(request.path)
@@ -155,7 +157,7 @@ class LookupService:
             # Programs search their directory's ancestors for names such as `.git`, and a denial would fail the job.
             await self._look_up([path], lambda: self._namespace.stat_path(path), lambda _: True)
         identity.require_stat(path)
-        if path in (OUTPUT_ROOT, f"{OUTPUT_ROOT}/{identity.user}"):
+        if path in (OUTPUT_ROOT, f"{OUTPUT_ROOT}/{identity.user}") or identity.has_group_below(path):
             return Entry(path, is_directory=True)
         return await self._look_up([path], lambda: self._build_entry(path), lambda _: not is_output_path(path))
 
@@ -169,7 +171,9 @@ class LookupService:
         path, id_pattern = posixpath.split(normalize_path(f"{request.path}/{request.id_pattern}"))
         await self._confirm_state([path])
         async with self._read_leases.hold_answer([path]):
-            return self._namespace.list_unfinished_results(path, id_pattern, self._state.add_shared_paths(identity))
+            return self._namespace.list_unfinished_results(
+                path, id_pattern, add_granted_paths(self._namespace, self._state, identity)
+            )
 
     async def check_output_name(self, identity: Identity, request: CheckOutputName) -> bool:
         path = normalize_path(request.path)
@@ -194,9 +198,10 @@ class LookupService:
             return await self._list_directory(identity, path, request)
 
     async def _list_directory(self, identity: Identity, path: str, request: ListDirectory) -> Listing:
-        identity = self._state.add_shared_paths(identity)
+        identity = add_granted_paths(self._namespace, self._state, identity)
         identity.require_stat(path)
-        if path == f"{OUTPUT_ROOT}/{identity.user}" and not self._namespace.is_directory(path):
+        is_own = path == f"{OUTPUT_ROOT}/{identity.user}" or identity.has_group_below(path)
+        if is_own and not self._namespace.is_directory(path):
             return Listing([], has_more=False)
         is_visible = path != "/" and identity.can_stat(f"{path}/\x01")
         entries, deadline = list[Entry](), time.monotonic() + _MAX_PAGE_TIME

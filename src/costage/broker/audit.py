@@ -8,7 +8,7 @@ import msgspec
 
 from costage.broker.context import BrokerContext
 from costage.model.identity import Identity
-from costage.model.records import Output, Replica, ReplicaState
+from costage.model.records import ExpiryNotice, Output, Replica, ReplicaState
 from costage.model.state import Change
 from costage.model.units import format_size
 from costage.protocol.rpc_base import ChangeRequest, Request, current_request_id
@@ -43,6 +43,8 @@ class AuditLog:
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, Replica) and new.state is ReplicaState.DELETING and old != new:
             self._replicas[new.site].append(new)
+        elif isinstance(new, ExpiryNotice):
+            self._entries.append((new.describe_expiry(), {"action": "expiry_notice", **msgspec.structs.asdict(new)}))
 
     def _record_output_deletion(self, output: Output, cause: str) -> None:
         fields = {"action": "delete_output", "path": output.path, "owner": output.owner, "size": output.size}

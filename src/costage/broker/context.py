@@ -26,6 +26,7 @@ from costage.model.records import (
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout
 from costage.protocol.service_api import AgentReport
+from costage.store.access import add_granted_paths
 from costage.store.environments import EnvironmentCipher
 from costage.store.namespace import Namespace
 
@@ -142,6 +143,9 @@ class BrokerContext:
     def delete_replicas(self, file_id: int) -> None:
         for replica in self.state.files.list_replicas(file_id):
             self.set_replica_state(replica, ReplicaState.DELETING)
+
+    def add_granted_paths(self, identity: Identity) -> Identity:
+        return add_granted_paths(self.namespace, self.state, identity)
 
     def get_user_policy(self, user: str) -> UserPolicy:
         """Return the user's policy, with the configuration's quotas in place of unset ones."""

@@ -18,6 +18,7 @@ from costage.broker.scheduler import Scheduler
 from costage.broker.storage.deputies import DeputyTable
 from costage.broker.storage.draining import DrainMonitor
 from costage.broker.storage.durability import OutputRepairer
+from costage.broker.storage.expiry import OutputExpiry
 from costage.broker.storage.layouts import LayoutManager
 from costage.broker.storage.maintenance import MaintenanceTable
 from costage.broker.storage.migration import LayoutMigrator
@@ -93,6 +94,7 @@ class BrokerCore:
         self._deputies = DeputyTable(context)
         writes = WriteTable(context)
         names = OutputNames(context, self._fail_former_reader, writes)
+        self._groups, self._expiry = names.groups, OutputExpiry(context, names)
         self.write_requests = WriteRequests(context, writes, names, indexes.tape)
         self._write_dispatcher = WriteDispatcher(context, writes, indexes.tape)
         self._uploads = UploadManager(context, names, content_key)
@@ -148,7 +150,7 @@ class BrokerCore:
             self.context.mover_report_times[message.mover] = now
             self._overview.mover_reports[message.mover] = message
             self._seal_waits.handle_mover_report(message)
-        reply: ReplyT = self.handlers[type(request)](now, self.context.state.add_shared_paths(identity), request)
+        reply: ReplyT = self.handlers[type(request)](now, self.context.add_granted_paths(identity), request)
         if isinstance(reply, MoverOrders):
             self._seal_waits.mark_orders(now, reply)
             reply = cast(ReplyT, self._write_dispatcher.add_orders(now, message, reply))
@@ -167,6 +169,8 @@ class BrokerCore:
         self._uploads.handle_tick(now)
         self._tasks.handle_tick(now)
         self.write_requests.handle_tick(now)
+        self._groups.handle_tick(now)
+        self._expiry.handle_tick(now)
         self._repairer.handle_tick(now)
         self.scheduler.handle_tick(now)
         self.guard.handle_tick(now)

@@ -7,7 +7,7 @@ import click
 
 from costage.cli._file_list import quote_path
 from costage.cli._files import complete_path, expand_paths, format_locations, format_path, timeout_option
-from costage.cli._output import escape_controls, json_option, print_json
+from costage.cli._output import escape_controls, format_time, json_option, print_json
 from costage.client.client import Client
 from costage.model.paths import normalize_path
 from costage.model.units import format_size
@@ -48,5 +48,6 @@ def command(paths: tuple[str, ...], recursive: bool, paths_only: bool, as_json: 
             size = "-" if entry.is_directory else format_size(entry.size)
             suffix = "" if entry.is_complete else "  (incomplete)"
             suffix += "  (unfinished job)" if entry.partial_result and entry.partial_result.job_id else ""
+            suffix += f"  (expires {format_time(entry.expires_at)})" if entry.expires_at else ""
             line = f"{size:>8}  {format_locations(entry) or '-':<{location_width}}  {escape_controls(line)}{suffix}"
         click.echo(quote_path(line) if paths_only else line)

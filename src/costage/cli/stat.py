@@ -39,5 +39,6 @@ def command(path: str, as_json: bool, timeout: float | None) -> None:
                 "partial result": entry.partial_result and entry.partial_result.reason,
                 "owner": entry.owner,
                 "saved": format_time(entry.saved_at),
+                "expires": format_time(entry.expires_at),
             }
         )

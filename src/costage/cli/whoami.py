@@ -15,6 +15,7 @@ def command(as_json: bool) -> None:
     fields = {
         "user": identity.user,
         "role": "administrator" if identity.is_privileged else "user",
+        "groups": identity.groups if as_json else " ".join(identity.groups),
         "site": client.session.site,
         "default_site": client.session.config.get_user(identity.user).site or client.session.site,
         "job_id": identity.job_id,

@@ -151,6 +151,8 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     output_quota: Size | None = None
     recall_quota: Size | None = None
     """Like `output_quota`, the limit of each user for whom `costage admin quota` has set none."""
+    output_lifetime: Duration | None = None
+    """An output that is this old is removed, after a notice. By default, or with 0, none is."""
     archive_root: Annotated[str, msgspec.Meta(pattern=r"^(/[^/]+)*/?$")] = "/data"
     """Users archive outputs into its subdirectories that have their own or their groups' names."""
 

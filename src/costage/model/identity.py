@@ -1,13 +1,14 @@
 """Who is calling, and what their WLCG scopes allow."""
 
 import hashlib
+import re
 from typing import Annotated, Literal
 from urllib.parse import quote, unquote
 
 import msgspec
 
 from costage.model.errors import AccessDeniedError, UsageError
-from costage.model.paths import SNAPSHOT_ROOT
+from costage.model.paths import OUTPUT_ROOT, SNAPSHOT_ROOT, is_within
 
 ADMIN_USER = "admin"
 """The user of the operator commands, who cannot be banned."""
@@ -21,6 +22,7 @@ DEFAULT_SCOPES = (
     "compute.cancel",
 )
 _STAT_ACTIONS = ("storage.read", "storage.create", "storage.modify", "storage.stage")
+_GROUP_PATH = re.compile(r"\w[\w.-]*(/\w[\w.-]*)*", re.ASCII)
 _MAX_SUBJECT_LENGTH = 255
 _MAX_USER_NAME_LENGTH = 64
 
@@ -67,6 +69,16 @@ class Identity(msgspec.Struct, frozen=True):
     """What other users share with the caller. It comes from the control state, never from a token."""
     retry_id: str | None = None
     """Tells apart two attempts that got the same number, before and after a restore. None in an older token."""
+    group_directories: tuple[str, ...] | None = None
+    """Those of `list_group_directories` that the control state grants. None in the early checks without it."""
+
+    def list_group_directories(self) -> list[str]:
+        names = ("/".join(_split_components(group)) for group in self.groups)
+        names = (name for name in names if name.partition("/")[0] not in (self.user, ADMIN_USER))
+        return [f"{OUTPUT_ROOT}/{name}" for name in names if _GROUP_PATH.fullmatch(name)]
+
+    def has_group_below(self, path: str) -> bool:
+        return any(is_within(directory, path) for directory in self.group_directories or ())
 
     def list_grantees(self) -> list[str]:
         return [format_grantee("user", self.user), *(format_grantee("group", name) for name in self.groups)]
@@ -100,10 +112,14 @@ class Identity(msgspec.Struct, frozen=True):
         components = _split_components(path)
         if self._is_own_snapshot(components):
             return
+        writer = self
         if components[:1] != ["outputs"] or not (self.is_privileged or components[1:2] == [self.user]):
-            self._raise_denial(f"only paths under /outputs/{self.user}/ are writable", path)
+            groups = tuple(self.list_group_directories() if self.group_directories is None else self.group_directories)
+            if not (writer := msgspec.structs.replace(self, shared_paths=groups))._is_shared(components, False):
+                directories = "/, ".join([f"{OUTPUT_ROOT}/{self.user}", *groups])
+                self._raise_denial(f"only paths under {directories}/ are writable", path)
         actions = ("storage.modify",) if modify else ("storage.create", "storage.modify")
-        self._raise_denial(self._find_denial(actions, path, is_file=True), path)
+        self._raise_denial(writer._find_denial(actions, path, is_file=True), path)
 
     def require_archive(self, path: str, archive_root: str) -> None:
         """A scope on "/" is what every user has, so it opens only the directories of the caller's own names."""

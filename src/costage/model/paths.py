@@ -67,6 +67,11 @@ def is_output_path(path: str) -> bool:
     return is_within(path, OUTPUT_ROOT)
 
 
+def get_top_directory(path: str) -> str:
+    """Return `/outputs/NAME` for a path below it."""
+    return "/".join(path.split("/", 3)[:3])
+
+
 def get_job_output_directory(user: str, job_id: int) -> str:
     return f"{OUTPUT_ROOT}/{user}/{job_id}"
 

@@ -4,10 +4,12 @@ Times are Unix seconds on the active broker's clock, sizes are bytes, and rates 
 """
 
 import enum
+import time
 
 import msgspec
 
 from costage.model.striping.geometry import Layout
+from costage.model.units import format_count, format_size
 
 PROVISIONAL_GENERATION_BASE = 1 << 62
 """The broker numbers generations from 1. An agent writes a small output before the broker hears of it; the generation
@@ -400,6 +402,33 @@ class SharedPaths(Record, frozen=True):
     grantee: str
     """`user NAME` or `group NAME`"""
     paths: tuple[str, ...]
+
+
+class GroupDirectory(Record, frozen=True):
+    """`/outputs/NAME` has a group's outputs, so the user of that name is refused."""
+
+    path: str
+
+
+class ExpiryNotice(Record, frozen=True):
+    """The outputs of `/outputs/NAME` that got their names up to `cutoff` are removed from `expires_at`."""
+
+    directory: str
+    lifetime: float
+    """Another `output_lifetime` withdraws the notice."""
+    issued_at: float
+    expires_at: float
+    cutoff: float
+    file_count: int
+    size: int
+    oldest_path: str
+
+    def describe_expiry(self) -> str:
+        date = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(self.expires_at))
+        return (
+            f"{format_count(self.file_count, 'output')} ({format_size(self.size)}) in {self.directory}, such as "
+            f"{self.oldest_path}, will expire from {date}: `costage ls -r` marks them, and `costage archive` keeps them"
+        )
 
 
 class Timer(Record, frozen=True):

@@ -9,14 +9,17 @@ from costage.model.errors import AccessDeniedError
 from costage.model.file_table import FileTable
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge, TaskCompletion, TaskGrant
+from costage.model.paths import OUTPUT_ROOT
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     ArchiveStatus,
     ClusterMap,
     Dataset,
     DiscardedResult,
+    ExpiryNotice,
     FailedRecall,
     FileFailure,
+    GroupDirectory,
     HistoryGap,
     Maintenance,
     MeasuredCost,
@@ -51,8 +54,10 @@ Change = (
     | CatalogSegment
     | Dataset
     | DiscardedResult
+    | ExpiryNotice
     | FailedRecall
     | FileFailure
+    | GroupDirectory
     | HistoryGap
     | Job
     | JobPlan
@@ -160,6 +165,8 @@ class ClusterState:
         self.removed_contents: dict[int, RemovedContent] = {}
         self.pending_outputs: dict[int, PendingOutput] = {}
         self.outputs: dict[str, Output] = {}
+        self.group_directories: dict[str, GroupDirectory] = {}
+        self.expiry_notices: dict[str, ExpiryNotice] = {}
         self.tape_requests: dict[int, TapeRequest] = {}
         self.tape_writes: dict[str, TapeWrite] = {}
         self.silences: dict[str, Silence] = {}
@@ -199,6 +206,8 @@ class ClusterState:
             "PendingOutput": self.pending_outputs,
             "Output": self.outputs,
             "OutputTombstone": self.output_tombstones,
+            "GroupDirectory": self.group_directories,
+            "ExpiryNotice": self.expiry_notices,
             "TapeRequest": self.tape_requests,
             "TapeWrite": self.tape_writes,
             "DiscardedResult": self.discarded_results,
@@ -212,18 +221,11 @@ class ClusterState:
             "JobStatus": self.job_statuses,
         }
 
-    def add_shared_paths(self, identity: Identity) -> Identity:
-        """Return `identity` with what is shared with it. A job has the groups of its submitter."""
-        if not self.shared_paths:
-            return identity
-        if (job := self.jobs.get(identity.job_id or 0)) and job.user == identity.user:
-            identity = msgspec.structs.replace(identity, groups=job.groups)
-        records = filter(None, map(self.shared_paths.get, identity.list_grantees()))
-        return msgspec.structs.replace(identity, shared_paths=tuple(path for each in records for path in each.paths))
-
     def check_ban(self, identity: Identity) -> None:
         if not identity.is_service and (policy := self.user_policies.get(identity.user)) and policy.ban_reason:
             raise AccessDeniedError(f"access denied: {identity.user} is banned: {policy.ban_reason}")
+        if not identity.is_privileged and (path := f"{OUTPUT_ROOT}/{identity.user}") in self.group_directories:
+            raise AccessDeniedError(f"access denied: the user {identity.user} needs another name: a group has {path}")
 
     def apply_delta(self, delta: Delta) -> None:
         self.sequence, self.epoch, self.time = delta.sequence, delta.epoch, delta.time

@@ -6,7 +6,7 @@ import msgspec
 
 from costage.model.errors import ConflictError
 from costage.model.paths import is_within, normalize_path
-from costage.model.records import Capability, ClusterMap, Dataset, FileLocation, OpenWriters
+from costage.model.records import Capability, ClusterMap, Dataset, ExpiryNotice, FileLocation, OpenWriters
 from costage.protocol.batches import check_batch_length
 from costage.protocol.locks import LockReply, PathLock
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
@@ -75,6 +75,8 @@ class Entry(msgspec.Struct, frozen=True):
     """When the output got its path, if that was after its save."""
     imported_at: float | None = None
     """When the catalog got this version of an archive file."""
+    expires_at: float | None = None
+    """Set once a notice announces the output's removal."""
 
     @property
     def sort_key(self) -> str:
@@ -320,6 +322,8 @@ class Quota(msgspec.Struct, frozen=True):
     recall_window: float
     pin_size: int = 0
     pin_quota: int = 0
+    output_lifetime: float | None = None
+    expiry_notices: tuple[ExpiryNotice, ...] = ()
 
 
 class GetQuota(BrokerRequest[Quota], frozen=True):

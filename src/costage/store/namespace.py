@@ -24,7 +24,14 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
-from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, check_glob_match, is_output_path, normalize_path
+from costage.model.paths import (
+    OUTPUT_ROOT,
+    URL_PREFIX,
+    check_glob_match,
+    get_top_directory,
+    is_output_path,
+    normalize_path,
+)
 from costage.model.patterns import list_job_searches, may_select_path
 from costage.model.records import FileInfo, Output, ReplicaState
 from costage.model.segments import CatalogSegment, OutputTombstone, SegmentKind
@@ -361,11 +368,13 @@ class Namespace:
                 imported_at=self._find_import_time(child.file_id),
                 content_id=child.content_id,
             )
+        notice = self._state.expiry_notices.get(get_top_directory(child.path))
         return Entry(
             child.path,
             size=child.size,
             checksum=child.checksum,
             sites=sites,
+            expires_at=notice.expires_at if notice and child.named_at <= notice.cutoff else None,
             is_complete=child.is_complete,
             owner=child.owner,
             saved_at=child.saved_at,

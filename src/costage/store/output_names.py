@@ -16,6 +16,7 @@ from costage.model.tasks import (
     subtract_task_set,
     unite_task_sets,
 )
+from costage.store.access import add_granted_paths
 from costage.store.job_outputs import find_writer_tasks
 from costage.store.namespace import Namespace
 
@@ -51,6 +52,8 @@ def check_output_name(
     namespace: Namespace, state: ClusterState, identity: Identity, path: str, overwrite: bool
 ) -> Output | None:
     """Raise unless the caller may save an output as `path`; return the output that it would replace."""
+    if identity.groups and identity.group_directories is None:
+        identity = add_granted_paths(namespace, state, identity)
     identity.require_write(path)
     if path.count("/") < _MIN_DEPTH or namespace.is_directory(path):
         raise PathIsDirectoryError(f"{path}: is a directory")

@@ -159,7 +159,7 @@ class JobRunner:
         self, job: Job, attempt: int, retry_id: str | None, scopes_expire_at: float | None = None
     ) -> str:
         """The token outlasts the time limit, because an HTTP client reads it only once."""
-        identity = Identity(job.user, job.scopes, job.job_id, attempt=attempt, retry_id=retry_id)
+        identity = Identity(job.user, job.scopes, job.job_id, attempt=attempt, groups=job.groups, retry_id=retry_id)
         # With it, a process that reaches no agent can still tell that it is starved.
         reservation = replace(self.reservations.build_reservation(job), version=0, notices=())
         return self._issuer.issue_token(identity, job.time_limit + DEFAULT_LIFETIME, scopes_expire_at, reservation)

@@ -29,6 +29,7 @@ from costage.broker.jobs.specs import (
     check_output_size,
     validate_spec,
 )
+from costage.broker.storage.quotas import list_expiry_notices
 from costage.broker.storage.task_runs import reopen_unknown_writers
 from costage.broker.tape.catalog_changes import update_replaced_inputs
 from costage.model.errors import (
@@ -144,7 +145,7 @@ class JobRequests:
 
     def _resolve_blocked_job(self, job: Job) -> Job:
         return self._resolve_input(
-            self._state.add_shared_paths(Identity(job.user, job.scopes, groups=job.groups)), job
+            self._context.add_granted_paths(Identity(job.user, job.scopes, groups=job.groups)), job
         ).job
 
     def _check_input(self, identity: Identity, job_input: JobInput) -> JobInput:
@@ -207,6 +208,8 @@ class JobRequests:
                 self._lifecycle.table.inputs.add_input(job_input)
                 self._lifecycle.assessments[job.job_id] = assessment
                 self._previewer.handle_submission(job.job_id, assessment)
+        notices = [notice.describe_expiry() for notice in list_expiry_notices(self._context, identity)]
+        warning = "; ".join(filter(None, [warning, *notices]))
         return replace(self._build_view(job, status, assessment), warning=warning)
 
     def _require_job_scope(self, identity: Identity, action: Literal["read", "cancel"], job: Job) -> None:

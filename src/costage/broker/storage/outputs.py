@@ -8,6 +8,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
+from costage.broker.storage.group_directories import GroupDirectories
 from costage.broker.storage.task_runs import derive_task_runs, record_removed_results
 from costage.broker.tape.write_table import WriteTable
 from costage.model.errors import (
@@ -23,6 +24,7 @@ from costage.model.jobs import Job, JobState
 from costage.model.paths import (
     EARLIER_ATTEMPTS_NAME,
     OUTPUT_ROOT,
+    get_top_directory,
     is_within,
     normalize_path,
     parse_job_output_path,
@@ -79,6 +81,7 @@ class OutputNames:
     def __init__(self, context: BrokerContext, fail_job: Callable[[int, str], None], writes: WriteTable) -> None:
         """`fail_job` takes the id of a job whose input is about to be removed, and the reason."""
         self._context, self._fail_job, self._writes = context, fail_job, writes
+        self.groups = GroupDirectories(context)
         self.handlers: Handlers = {
             DiscardResult: self._discard_result,
             RemoveOutput: self._remove_output,
@@ -91,6 +94,7 @@ class OutputNames:
     def check_name(self, identity: Identity, path: str, overwrite: bool) -> Output | None:
         if existing := check_output_name(self._context.namespace, self._context.state, identity, path, overwrite):
             self._require_unused([existing])
+        self.groups.claim_directory(identity, path)
         return existing
 
     def has_other_tasks_data(self, identity: Identity, task_index: int | None, output: Output) -> bool:
@@ -154,7 +158,7 @@ class OutputNames:
         """Give `output` a free name outside the directory of job `job_id`, which has superseded it."""
         context, user = self._context, self._context.state.jobs[job_id].user
         user_directory = f"{OUTPUT_ROOT}/{user}"
-        name = output.path.removeprefix(f"{user_directory}/").removeprefix(f"{job_id}/")
+        name = output.path.removeprefix(f"{user_directory}/").removeprefix(f"{job_id}/").lstrip("/")
         path = f"{user_directory}/{EARLIER_ATTEMPTS_NAME}/{job_id}/{output.attempt}/{name}"
         try:
             check_output_name(context.namespace, context.state, Identity(user), normalize_path(path), False)
@@ -197,6 +201,12 @@ class OutputNames:
                     context.apply(replace(replica, is_durable=False))
         self._record_discards(now, Identity(user), [output.path for output in outputs])
 
+    def expire_outputs(self, now: float, outputs: list[Output]) -> None:
+        record_removed_results(self._context, now, Identity(ADMIN_USER), outputs)
+        for output in outputs:
+            self._delete_output(now, output, "it is older than output_lifetime")
+        self._record_discards(now, Identity(ADMIN_USER), [output.path for output in outputs])
+
     def require_unarchived(self, outputs: list[Output]) -> None:
         for output in outputs:
             if request := self._writes.find_request(output.file_id):
@@ -218,7 +228,7 @@ class OutputNames:
             job = state.jobs[job_id]
             for file_id in () if status.state.is_final else outputs_by_id.keys() & job.file_ids:
                 output = outputs_by_id[file_id]
-                reader = state.add_shared_paths(Identity(job.user, job.scopes, groups=job.groups))
+                reader = self._context.add_granted_paths(Identity(job.user, job.scopes, groups=job.groups))
                 if job.user in (ADMIN_USER, output.owner) or reader.can_stat(output.path):
                     raise ConflictError(f"{output.path} is an input of job {job_id}, which is {status.state}")
                 reasons[job_id] = f"its input {output.path} is no longer shared with {job.user}"
@@ -312,9 +322,14 @@ class OutputNames:
         if new_path == output.path:
             return
         identity.require_rename(output.path, new_path)
+        is_leaving = get_top_directory(new_path) != get_top_directory(output.path)
+        is_in_group = get_top_directory(output.path) in self._context.state.group_directories
+        if is_leaving and is_in_group and output.owner != identity.user and not identity.is_privileged:
+            raise AccessDeniedError(f"{output.path} counts against the quota of {output.owner}: copy it instead")
         self._require_unawaited(identity, [output])
         # Like a share, a move into a shared directory needs the right to read the content.
-        if not identity.can_read(output.path) and self._list_grantees(new_path) - self._list_grantees(output.path):
+        is_shared = is_leaving or self._list_grantees(new_path) - self._list_grantees(output.path)
+        if is_shared and not identity.can_read(output.path):
             identity.require_read(output.path)
         self.check_task_overwrite(identity, request.task_index, output)
         replaced = self.check_name(identity, new_path, request.overwrite)

@@ -3,6 +3,8 @@
 import math
 from collections import Counter
 
+from msgspec.structs import replace
+
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.pin_quotas import get_pin_quota, sum_pinned_size
 from costage.broker.jobs.reasons import WaitCause, WaitReason
@@ -10,7 +12,9 @@ from costage.broker.storage.durability import get_output_allowance
 from costage.broker.storage.space import compute_data_capacity
 from costage.model.identity import Identity
 from costage.model.jobs import Job
+from costage.model.paths import OUTPUT_ROOT, get_top_directory
 from costage.model.placement import OUTPUT_SITE_COUNT
+from costage.model.records import ExpiryNotice
 from costage.model.striping.geometry import BLOCK_OVERHEAD
 from costage.model.units import format_size
 from costage.protocol.user_api import GetQuota, Quota
@@ -93,6 +97,19 @@ def find_output_shortage(context: BrokerContext, job: Job, reserved_sizes: Count
     return None
 
 
+def list_expiry_notices(context: BrokerContext, identity: Identity) -> tuple[ExpiryNotice, ...]:
+    """Return those for the caller's own and its groups' directories; for an administrator, all."""
+    notices, own_paths = (
+        context.state.expiry_notices,
+        (f"{OUTPUT_ROOT}/{identity.user}", *(identity.group_directories or ())),
+    )
+    paths = notices.keys() if identity.is_admin else notices.keys() & map(get_top_directory, own_paths)
+    return tuple(
+        notice if identity.can_stat(notice.oldest_path) else replace(notice, oldest_path="a file that you cannot list")
+        for notice in map(notices.__getitem__, sorted(paths))
+    )
+
+
 def get_quota(context: BrokerContext, now: float, identity: Identity, request: GetQuota) -> Quota:
     charges = (charge for charge in context.state.recall_charges.values() if charge.user == identity.user)
     return Quota(
@@ -106,4 +123,6 @@ def get_quota(context: BrokerContext, now: float, identity: Identity, request: G
         recall_window=context.config.recall_window,
         pin_size=sum_pinned_size(context, identity.user),
         pin_quota=get_pin_quota(context, identity.user),
+        output_lifetime=context.config.output_lifetime or None,
+        expiry_notices=list_expiry_notices(context, identity),
     )

@@ -23,6 +23,8 @@ class OutputSharing:
         path, grantee = normalize_path(request.path), request.grantee
         identity.require_write(path, modify=True)
         identity.require_read(path)
+        if any(is_within(path, directory) for directory in identity.group_directories or ()):
+            raise UsageError(f"{path} belongs to a group, whose members have access: only a user's outputs are shared")
         if not _GRANTEE.fullmatch(grantee):
             raise UsageError(f"invalid name in {grantee[:80]!r}: expected a user such as ada, or a group such as /cms")
         paths = set(self._records[grantee].paths if grantee in self._records else ())

@@ -188,7 +188,8 @@ class UploadManager:
         if quota is None or (job and 0 < upload.size <= self._context.output_reservations.get_unused_size(job)):
             return
         used_size = self._context.namespace.get_output_size(upload.owner)
-        used_size -= replaced.size if replaced and not survives_replacement(replaced, upload) else 0
+        if replaced and replaced.owner == upload.owner and not survives_replacement(replaced, upload):
+            used_size -= replaced.size
         used_size += 0 if upload.content_id in self._open_uploads else self._sum_competing_uploads(upload)
         used_size += self._staged_sizes[upload.owner]
         reserved_size = self._context.output_reservations.get_reserved_size(upload.owner, upload.job_id)

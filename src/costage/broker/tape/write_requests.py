@@ -56,6 +56,7 @@ class WriteRequests:
         self._requests = context.state.tape_requests
         self.import_time = -math.inf
         """When an unfinished catalog import last staged a segment."""
+        self._attempt_times: dict[TapeRequest, float] = {}
         self._next_expiry_time = 0.0
         self.handlers: Handlers = {
             ArchiveOutputs: self._archive_outputs,
@@ -177,11 +178,14 @@ class WriteRequests:
 
     def select_publication(self, now: float) -> Publication | None:
         """The caller saves the segment at two sites, and then calls `publish_files`."""
-        for request in list(self._table.active_requests.values()):
-            is_on_tape = request.state is TapeRequestState.PUBLISHING
-            if is_on_tape and (publication := self._prepare_publication(now, request)):
-                return publication
-        return None
+        requests = (each for each in self._table.active_requests.values() if each.state is TapeRequestState.PUBLISHING)
+        self._attempt_times = {request: self._attempt_times.get(request, 0.0) for request in requests}
+        if not self._attempt_times:
+            return None
+        # An attempt searches the inputs of all jobs, so the requests that wait for one take turns.
+        request = min(self._attempt_times, key=self._attempt_times.__getitem__)
+        self._attempt_times[request] = now
+        return self._prepare_publication(now, request)
 
     def _prepare_publication(self, now: float, request: TapeRequest) -> Publication | None:
         table, writes, outputs = self._table, self._table.list_writes(request.request_id), []

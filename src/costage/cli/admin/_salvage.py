@@ -73,8 +73,10 @@ async def salvage_outputs(config_path: Path, *, may_discard: bool) -> None:
             files, failure_count, sessions = await salvage.list_whole_outputs(), 0, {}
             for found in files:
                 assert found.manifest
-                if (owner := found.manifest.owner) not in sessions:
-                    sessions[owner] = Session(config_path, token=issuer.issue_token(Identity(owner), _TOKEN_LIFETIME))
+                # An output that keeps its name may be in a group's directory.
+                groups = (found.output.path.split("/")[2],) if found.output else ()
+                if (owner := Identity(found.manifest.owner, groups=groups)) not in sessions:
+                    sessions[owner] = Session(config_path, token=issuer.issue_token(owner, _TOKEN_LIFETIME))
                 try:
                     click.echo(await _save_output(salvage, found, sessions[owner]))
                 except (CostageError, OSError) as error:

@@ -22,7 +22,7 @@ _SCOPE_PATTERN = re.compile(r"storage\.(read|create|modify|stage|poll):/\S*|comp
 @add_config_option
 @click.option("--lifetime", default="24h", show_default=True, help=f"At most {_MAX_LIFETIME}.")
 @click.option("--scope", "scopes", multiple=True, help="Such as storage.read:/data; repeatable. By default all scopes.")
-@click.option("--group", "groups", multiple=True, help="A group for `costage share`, such as /cms; repeatable.")
+@click.option("--group", "groups", multiple=True, help="A group, such as /cms; repeatable.")
 @click.option("--admin", "is_admin", is_flag=True, help="Allow the operator commands, and access to all users' data.")
 def command(
     user: str, config_path: Path, lifetime: str, scopes: tuple[str, ...], groups: tuple[str, ...], is_admin: bool

@@ -26,7 +26,7 @@ def find_changed_path(state: ClusterState, change: Change) -> str | None:
     else:
         record_type, key = type(change).__name__, get_record_key(change)
     match record_type:
-        case "Output" | "OutputTombstone":
+        case "Output" | "OutputTombstone" | "GroupDirectory" | "ExpiryNotice":
             return str(key)
         case "Job" | "JobStatus" | "TaskCompletion" | "DiscardedResult":
             job = state.jobs.get(int(key))
