@@ -17,6 +17,7 @@ STOP_CODES = (OVERRUN_CODE, CACHE_CODE)
 STARVATION_CODE = "starved"
 PENDING_CODE = "pending"
 """A batch system has not started the job. Users see it after the name of the backend, as in `slurm_pending`."""
+UNRESPONSIVE_CODE = "unresponsive"
 TASKS_LOST_CODE = "tasks_lost"
 """The job is queued again for tasks that starved or, with `files_per_task`, lost their supervisor or machine."""
 NOT_RESUMABLE_CODE = "not_resumable"

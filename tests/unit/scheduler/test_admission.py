@@ -254,8 +254,12 @@ def test_congested_link_revokes_the_fewest_jobs(create_model):
     job_ids = [model.submit("/data/a", rate=rate, runtime=3.5e8 / rate) for rate in (4e6, 25e6, 4e6)]
     model.wait_for_state(job_ids[-1], "running")
     model.network.congestion["archive", "east"] = 0.2
-    for job_id, state in zip(job_ids, ("completed", "revoked", "completed"), strict=True):
-        model.wait_for_state(job_id, state)
+    for job_id in job_ids[::2]:
+        assert not model.wait_for_state(job_id, "completed").notices
+    view = model.get_job(job_ids[1])
+    assert (view.state, {(each.kind, each.reason_code) for each in view.notices}) == ("queued", {("revoked", "link")})
+    model.network.congestion.clear()
+    model.wait_for_state(job_ids[1], "completed")
 
 
 def test_mixed_plan_keeps_whole_shares_local_if_the_link_requires_it(create_model):

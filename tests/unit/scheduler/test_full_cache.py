@@ -11,7 +11,7 @@ from costage.model.records import Replica, ReplicaState
 from costage.mover.scheduler import DriveScheduler
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import CancelJob
-from costage.testbed.topology import Server, Site, Tape
+from costage.testbed.topology import LinkConditions, Server, Site, Tape
 
 ONE_CACHE_SITES = (Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, (Server(count=5, capacity=10**9),)))
 TWO_CACHE_SITES = (*ONE_CACHE_SITES, Site("west", 10, (Server(count=5, capacity=5 * 10**8),)))
@@ -93,10 +93,22 @@ def test_output_waits_for_pinned_space_only_for_the_lost_timeout(pinning_model, 
     model, saved_times = pinning_model, []
     job_id = model.submit("/data/a", runtime=10**6, **fields)
     started_at = model.wait_for_state(job_id, "running").started_at
+    model.network.fill_rates["west"] = 0  # So no reader can move to another copy.
     model.outputs.save_output(model.state.job_plans[job_id], 5 * 10**8, lambda: saved_times.append(model.now))
     model.advance_until(lambda: saved_times, timeout=model.config.server_lost_timeout + 10)
     assert saved_times[0] > started_at + model.config.server_lost_timeout
     assert model.wait_for_state(job_id, "revoked").reason_code == "cache"
+
+
+def test_readers_move_to_other_copies_of_the_files_whose_space_an_output_needs(pinning_model):
+    model, saved_times = pinning_model, []
+    job_ids = [model.submit("/data/a", runtime=100, user=user) for user in "ab"]
+    started_at = model.wait_for_state(job_ids[1], "running").started_at
+    model.outputs.save_output(model.state.job_plans[job_ids[0]], 5 * 10**8, lambda: saved_times.append(model.now))
+    model.advance_until(lambda: saved_times)
+    assert saved_times[0] < started_at + model.config.server_lost_timeout / 2
+    assert not any(model.wait_for_state(job_id, "completed").notices for job_id in job_ids)
+    assert model.summarize_tape().amplification == 1
 
 
 @pytest.fixture
@@ -243,3 +255,39 @@ def test_slow_recalls_of_a_task_job_do_not_lengthen_the_predicted_run_time(creat
         model.restart_broker()
     model.wait_for_state(job_id, "completed")
     assert model.core.scheduler._lifecycle.runtimes.predict_runtime(model.state.jobs[job_id]) < 7
+
+
+def test_claimant_takes_the_space_of_unneeded_files_while_it_waits_for_pinned_space(create_model):
+    sites = (*ONE_CACHE_SITES, Site("west", 20, ONE_CACHE_SITES[1].servers))
+    model = create_model({"a": 60, "b": 40, "old": 35}, sites=sites, default_link=LinkConditions(rate=200e6))
+    for name, site in (("a", "west"), ("old", "east")):
+        model.run_job(f"/data/{name}", kind=JobKind.STAGE, site=site)
+    first_id = model.wait_for_state(model.submit("/data/b", worker_count=1, runtime=30), "running").id
+    job_id = model.submit("/data/a", worker_count=19, rate=50e6)
+    ended_at = model.wait_for_state(first_id, "completed").ended_at
+    # The link needs 13 s for all of the files that the job reads locally.
+    assert model.wait_for_state(job_id, "running").started_at < ended_at + 8
+
+
+def test_claim_does_not_hold_against_a_job_that_the_plan_runs_earlier(create_model):
+    model = create_model({"a": 70, "b": 70}, sites=ONE_CACHE_SITES)
+    scheduler, job_ids = model.core.scheduler, [model.submit("/data/a"), model.submit("/data/b")]
+    [claimant], [other] = (scheduler._feasibility.list_idle_plans(scheduler.inputs.get_input(key)) for key in job_ids)
+    space = scheduler._space
+    assert space.claim_space(model.now, claimant) and not space.claim_space(model.now, other)
+    assert space.get_spare_size("east", job_ids[1]) == 0
+    space.positions = {job_ids[1]: 0, job_ids[0]: 1}
+    assert space.claim_space(model.now, other) and not space.claim_space(model.now, claimant)
+
+
+def test_deadlocked_job_is_not_refused_while_another_site_can_take_what_outputs_displace(create_model):
+    sites = (*ONE_CACHE_SITES, Site("west", 20, ONE_CACHE_SITES[1].servers))
+    model = create_model({"a": 72, "small": 1}, sites=sites)
+    scheduler, job_id = model.core.scheduler, model.submit("/data/small", runtime=1000, worker_count=1)
+    model.wait_for_state(job_id, "running")
+    job_input = scheduler.inputs.get_input(model.submit("/data/a"))
+    [plan] = scheduler._feasibility.list_idle_plans(job_input)
+    model.outputs.save_output(model.state.job_plans[job_id], 5 * 10**8, lambda: None)
+    model.outputs.send_requests()
+    assert plan.is_local and not scheduler._space.has_space_after_moves(model.now, plan)
+    assert "west" in scheduler._complete_round._find_forced_plan(plan).uses

@@ -17,6 +17,7 @@ from costage.agent.compute.task_table import TaskTable
 from costage.model.errors import ConflictError, ProtocolError, UnavailableError
 from costage.model.jobs import (
     PENDING_CODE,
+    UNRESPONSIVE_CODE,
     BackendWait,
     JobState,
     Notice,
@@ -28,7 +29,6 @@ from costage.model.jobs import (
 from costage.model.tasks import decode_mask, encode_mask
 from costage.protocol import pilot_api as api
 
-UNRESPONSIVE_CODE = "unresponsive"
 MAX_MISSED_HEARTBEAT_COUNT = 5
 """A worker that gets no data is starved after this long, and a silent pilot would not say so."""
 CONNECTION_TICK_COUNT = 30

@@ -20,7 +20,7 @@ from costage.broker.admission.proposer import Proposer, Staging
 from costage.broker.admission.recall_gate import RecallGate
 from costage.broker.admission.space import SpacePlanner
 from costage.broker.admission.timeline import Timeline, get_start_duration, get_task_time_limit
-from costage.broker.cache.eviction import RECALLABLE, UNPINNED, Allowance
+from costage.broker.cache.eviction import RECALLABLE, UNNEEDED, UNPINNED, Allowance
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, BookingTable, Proposal, build_proposal
@@ -233,30 +233,40 @@ class Decider:
     def _list_last_allowances(self, job_input: JobInput, site: str, urgency: int) -> list[Allowance]:
         """The claimant evicts the files of later jobs, if waiting for space is much slower than recalling them."""
         job, tape, now = job_input.job, self.context.config.tape, self.timeline.now
-        recall_time = tape.mount_time + job.total_size / tape.drive_rate
         if not (claim := next((each for each in self.space.claims.values() if each.job_id == job.job_id), None)):
             return [RECALLABLE] * self.space.may_ignore_claims(now, job_input)
+        is_needed, sealed = self.table.find_needed_files(job_input), self.index.sealed[job_input.file_ids]
+        short_deferral = self.space.cache.order.short_deferral
         if self.space.is_idle:
-            return [RECALLABLE, *[UNPINNED] * self.space.is_deadlocked]
+            # Otherwise the next job evicts this one's files, whose recall delays all others as a deferral does.
+            deferral = job_input.sizes[is_needed & (sealed > 0)].sum() / tape.drive_rate
+            deferral = min(deferral + self.runtimes.predict_runtime(job), short_deferral)
+            return [RECALLABLE, Allowance(math.inf, math.inf, deferral, True), *[UNPINNED] * self.space.is_deadlocked]
+        shortage = job_input.sizes[is_needed & (sealed & self.index.site_bits[site] == 0)].sum()
+        shortage -= max(self.space.estimate_budget(now, job_input, UNNEEDED, site), 0)
+        recall_time = tape.mount_time + max(shortage, 0) / tape.drive_rate
         if (wait_time := now - claim.claimed_at) <= recall_time:
             return []
         # The other jobs may be blocked themselves, so a wait is expected to take at least as long again.
-        release_time = max(self._estimate_release_time(job, site) - now, wait_time)
-        short_deferral = self.space.cache.order.short_deferral
+        release_time = self._estimate_release_time(job, site, 0 if job.spec.files_per_task else shortage)
+        release_time = max(release_time - now, wait_time)
         allowance = Allowance(urgency, math.inf, min(release_time, max(wait_time, short_deferral)))
-        return [allowance] * (release_time > recall_time + short_deferral)
+        return [allowance] if release_time > recall_time + short_deferral else []
 
-    def _estimate_release_time(self, job: Job, site: str) -> float:
-        """Return when the next other job releases space that the job could use."""
+    def _estimate_release_time(self, job: Job, site: str, size: float = 0) -> float:
+        """Return when other jobs have released more than `size` of the space that the job could use."""
         intervals, has_cache = self.timeline.expected_intervals, self.space.get_input_capacity(site) > 0
-        ends = (
-            intervals[key].end
-            if key in intervals
-            else max(each.ready_at, self.timeline.now) + self.runtimes.predict_runtime(each.job)
+        releases = sorted(
+            (
+                intervals[key].end
+                if key in intervals
+                else max(each.ready_at, self.timeline.now) + self.runtimes.predict_runtime(each.job),
+                each.proposal.uses[site].size if has_cache else math.inf,
+            )
             for key, each in self.table.bookings.items()
             if key != job.job_id and (site in each.proposal.uses or not has_cache)
         )
-        return min(ends, default=math.inf)
+        return next((time for time, released_size in releases if (size := size - released_size) <= 0), math.inf)
 
     def _wait_for_space(self, plan: Proposal) -> Decision:
         sizes = {site: int(plan.job_input.sizes[self.space.find_new_files(plan, site)].sum()) for site in plan.uses}

@@ -1,6 +1,7 @@
 """Whether a job could run in an idle cluster whose caches have only outputs, and with or without users' pins."""
 
 import math
+from collections.abc import Iterator
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -126,8 +127,13 @@ class FeasibilityCheck:
         return min(network_rate, self._forecast.get_streaming_ceiling(source, dataset_size, read_fraction))
 
     def _place_in_empty_cache(self, job_input: JobInput, site: str, has_pins: bool) -> Proposal | None:
+        return next(self.iterate_idle_plans(job_input, site, has_pins), None)
+
+    def iterate_idle_plans(self, job_input: JobInput, site: str, has_pins: bool = True) -> Iterator[Proposal]:
+        """Yield the plans that fit empty servers. Each leaves a larger margin than the previous one."""
         if (job := job_input.job).has_empty_input:
-            return Proposal(job_input, site, np.zeros(0, self._index.mask_type), {})
+            yield Proposal(job_input, site, np.zeros(0, self._index.mask_type), {})
+            return
 
         def get_reader_limit(source: str) -> float:
             return self._get_source_ceiling(source, site, job.total_size, job.spec.read_fraction) / job.rate
@@ -148,8 +154,7 @@ class FeasibilityCheck:
                 else self._placer.place_files(job_input, site, *limits)
             )
             if plan and plan.uses and all(self._fits_empty_site(plan, name, has_pins) for name in plan.uses):
-                return plan
-        return None
+                yield plan
 
     def _get_capacity(self, site: str) -> int:
         return max(self._space.cache.estimate_capacity(site) - self._context.space.output_sizes[site], 0)

@@ -69,6 +69,8 @@ class TapePrefetcher:
         """By cartridge, that of the latest request."""
         self._first_job = 0, math.inf
         """The id of the first job with cold files, and since when none has been requested for it."""
+        self.arrival_time = 0.0
+        """When a job last joined the first ones. Only a stream of such jobs could delay another for ever."""
         self._unserved_id: int | None = None
         self.is_short_of_space = False
 
@@ -84,6 +86,7 @@ class TapePrefetcher:
 
     def set_requests(self, now: float, requests: list[PrefetchRequest]) -> None:
         """`requests` has the waiting jobs in queue order, and then the running ones."""
+        previous_ids = {each.job_input.job.job_id for each in self._requests}
         self._all_requests, self._requests, self._cartridges, self.has_requests = requests, [], {}, True
         self._limit_buffer()
         file_count = cartridge_count = self.cold_size = 0
@@ -97,6 +100,8 @@ class TapePrefetcher:
                     self._cartridges[job_input.job.job_id] = cartridges
                     self.cold_size += int(job_input.sizes[is_cold].sum())
                 file_count, cartridge_count = file_count + len(request.is_needed), cartridge_count + len(cartridges)
+        if any(each.job_input.job.job_id not in previous_ids for each in self._requests):
+            self.arrival_time = now
         self._space.deadlock_check = DeadlockCheck(self._index, self._requests)
         if self._unserved_id not in self._cartridges:
             self._unserved_id = None
@@ -104,7 +109,7 @@ class TapePrefetcher:
         if (first_id := next(filter(self._cartridges.__contains__, waiting_ids), 0)) != self._first_job[0]:
             self._next_model_time *= bool(self._first_job[0])
             self._first_job = first_id, now
-        elif first_id and now > self._first_job[1] + _MAX_WAIT_FACTOR * self._tape.max_wait_time:
+        elif first_id and self.arrival_time > self._first_job[1] + _MAX_WAIT_FACTOR * self._tape.max_wait_time:
             self._unserved_id, self._first_job = first_id, (first_id, now)
 
     def _get_buffer_capacity(self) -> float:
@@ -190,7 +195,17 @@ class TapePrefetcher:
         for each in self._context.config.movers if self.stager.buffered_ids else ():
             self._deliver_files(now, each.name, [])
         if self.is_short_of_space and not (self._space.is_active or self.stager.count_pending_replicas()):
-            self._unserved_id = self._unserved_id or self._first_job[0]
+            self._unserved_id = self._unserved_id or self._find_nearest_job() or self._first_job[0]
+
+    def _find_nearest_job(self) -> int | None:
+        """Return the job without tasks that has part of its files, and lacks the fewest bytes."""
+        sizes = {}
+        for request in self._requests:
+            job_input, job = request.job_input, request.job_input.job
+            size = job_input.sizes[self._index.find_cold_files(job_input.file_ids)].sum()
+            if request.end_time is None and not job.spec.files_per_task and 0 < size < job.total_size:
+                sizes[job.job_id] = size
+        return min(sizes, key=sizes.__getitem__, default=None)
 
     def _get_latest_cartridge(self, mover: str) -> str:
         return self._tape.latest_cartridges.get(mover, ("", 0))[0]

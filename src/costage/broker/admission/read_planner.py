@@ -29,12 +29,14 @@ def _exceeds_site_cache(model: ReadModel) -> bool:
 
 class ReadPlanner:
     def __init__(self, context: BrokerContext, max_delay: float) -> None:
-        """`max_delay` is for how long the plan may pass over the first job of a site."""
+        """`max_delay` is for how long new jobs may join a plan that passes over the first job of a site."""
         self._context, self._max_delay = context, max_delay
         self._generator, self._slice_count = random.Random(0), 0
         self._job_ids: list[int] = []
         self._first_job_times: dict[int, float] = {}
         """Since when each has been the first of its site by priority and fair share."""
+        self._recalled_ids: set[int] = set()
+        """The jobs without tasks that need no further recall."""
         self.groups: list[FileGroup] = []
         self.search: ReadPlanSearch | None = None
         self.is_space_scarce = False
@@ -62,6 +64,11 @@ class ReadPlanner:
         has_converged = previous and previous.best_schedule.cost > (1 - _MIN_GAIN) * previous.initial_cost
         self._slice_count = _SLICE_COUNTS[not has_converged or not set(job_ids) <= set(self._job_ids)]
         self.groups, self._job_ids, self.is_space_scarce = groups, job_ids, _exceeds_site_cache(model)
+        self._recalled_ids = {
+            job_id
+            for job_id, job in zip(job_ids, model.jobs, strict=True)
+            if not (job.byte_time or any(model.groups[index].cartridge for index in job.group_indexes))
+        }
         self.search = ReadPlanSearch(model, [step for _, step in sorted(steps.items())])
 
     def run_slice(self) -> None:
@@ -76,8 +83,11 @@ class ReadPlanner:
         steps = ([self.groups[index] for index in step] for step in (self.search.best_plan if self.search else ()))
         return [step for step in steps if step[0].model.cartridge]
 
-    def order_queue(self, now: float, job_ids: Sequence[int]) -> list[int]:
-        """While space is scarce, put the first jobs of each site into the order of their planned starts."""
+    def order_queue(self, now: float, job_ids: Sequence[int], arrival_time: float) -> list[int]:
+        """While space is scarce, put the first jobs of each site into the order of their planned starts.
+
+        `arrival_time` is when the latest job joined the plan.
+        """
         state, counts, front_ids, first_job_times = self._context.state, Counter[str](), [], {}
         if not (self.search and self.is_space_scarce):
             self._first_job_times = {}
@@ -87,12 +97,14 @@ class ReadPlanner:
             counts[site := state.jobs[job_id].site] += 1
             if counts[site] == 1:
                 first_job_times[job_id] = since = self._first_job_times.get(job_id, now)
-                if now > since + self._max_delay:
+                if arrival_time > since + self._max_delay:
                     start_times[job_id] = -math.inf
             if counts[site] <= FRONT_JOB_COUNT:
                 front_ids.append(job_id)
         self._first_job_times = first_job_times
         start_times = {key: start_times[key] for key in front_ids if start_times.get(key, math.inf) < math.inf}
-        planned_ids = iter(sorted(start_times, key=start_times.__getitem__))
+        # A job whose dataset is complete holds its space until it has run, and tasks would keep it from starting.
+        ranks = {key: (time > -math.inf, key not in self._recalled_ids, time) for key, time in start_times.items()}
+        planned_ids = iter(sorted(ranks, key=ranks.__getitem__))
         front_ids = [next(planned_ids) if job_id in start_times else job_id for job_id in front_ids]
         return sorted(dict.fromkeys([*front_ids, *job_ids]), key=lambda job_id: -state.job_statuses[job_id].priority)

@@ -183,8 +183,11 @@ class PlanningRound:
         job_ids = lifecycle.fair_share.advance_queue(self.timeline.now, job_ids, lifecycle.assessments)
         self._fair_positions = dict(zip(job_ids, itertools.count()))
         job_ids = self.decider.gate.order_queue(self.timeline.now, job_ids)
-        claimant_ids = sorted({claim.job_id for claim in self._space.claims.values()})
-        job_ids = list(dict.fromkeys([*claimant_ids, *job_ids]))
+        if self.decider.gate.has_planned_order:
+            self._space.positions = dict(zip(job_ids, itertools.count()))
+        else:
+            claimant_ids = sorted({claim.job_id for claim in self._space.claims.values()})
+            job_ids, self._space.positions = list(dict.fromkeys([*claimant_ids, *job_ids])), {}
         yield len(job_ids) / 500
         yield from self._update_eviction_order(job_ids)
         self.queue_order = job_ids
@@ -373,6 +376,13 @@ class PlanningRound:
         if decision.ready_at <= timeline.now and start <= timeline.now + get_stop_time(self._context.config):
             self._supervisor.overruns.revoke_for_start(timeline, job, decision.demand)
 
+    def _find_forced_plan(self, plan: Proposal) -> Proposal | None:
+        """Return a plan that fits once all other cached files are evicted. Outputs may leave too little for `plan`."""
+        if plan.job.spec.files_per_task:
+            return None
+        plans = itertools.chain([plan], self._feasibility.iterate_idle_plans(plan.job_input, plan.site))
+        return next((each for each in plans if self._space.has_space_after_moves(self.timeline.now, each)), None)
+
     def _claim_space(self, plan: Proposal) -> None:
         now, job, context, space = self.timeline.now, plan.job, self._context, self._space
         if job.spec.files_per_task:
@@ -381,7 +391,7 @@ class PlanningRound:
             )
         if not space.claim_space(now, plan):
             return
-        space.move_blocking_files(now, plan)
+        space.gather_files(now, plan)
         # A drained server that was switched off stays marked as draining.
         changing_names = (context.servers.unavailable | context.servers.draining) - context.servers.lost
         for site, use in plan.uses.items():
@@ -391,8 +401,8 @@ class PlanningRound:
         is_stable = not changing_names and plan.uses.keys() <= set(space.list_writable_sites(now))
         if not (is_stable and space.is_deadlocked and self.decider.gate.has_drives(now)):
             space.claims[site].blocked_since = now
-        elif not job.spec.files_per_task and space.has_space_after_moves(now, plan):
-            self._booker.admit_job(self.decider.force_admission(plan))
+        elif forced_plan := self._find_forced_plan(plan):
+            self._booker.admit_job(self.decider.force_admission(forced_plan))
         elif now > space.claims[site].blocked_since + _IDLE_TIMEOUT and not any(map(space.sum_pinned_size, plan.uses)):
             text = (
                 f"needs {format_size(use.size + (job.spec.output_size or 0))} of cache, but {site} holds "

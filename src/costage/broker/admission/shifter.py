@@ -102,7 +102,8 @@ class ReaderShifter:
     def return_booking(self, booking: Booking) -> None:
         """Move a job's readers to the copies at its own site, if the disks there have the time for all of them."""
         pool, job, proposal = self.pool, booking.job, booking.proposal
-        if proposal.is_local or not self._is_reading(booking):
+        is_closed = pool.timeline.now < pool.space.closed_until.get(proposal.site, 0)
+        if proposal.is_local or is_closed or not self._is_reading(booking):
             return
         can_read_remotely = pool.can_read_remotely(booking.proposal.job_input)
         if can_read_remotely and pool.timeline.now < booking.shifted_at + _REMOTE_HOLD_TIME:

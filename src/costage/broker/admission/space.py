@@ -53,6 +53,8 @@ class SpacePlanner:
         self._context, self._index, self.cache, self._stager = context, index, cache, stager
         self._bookings, self._find_needed = table.bookings, table.find_needed_files
         self.claims: dict[str, SpaceClaim] = {}
+        self.positions: dict[int, int] = {}
+        """By job id, in the order of the read plan; empty without one. A claim does not hold against earlier jobs."""
         self.allowances = Allowance(0, cache.order.short_deferral), UNNEEDED, REDELIVERABLE
         """In the order in which they are tried, each at all sites."""
         self._budget_limits: dict[tuple[str, Allowance], float] = {}
@@ -61,6 +63,8 @@ class SpacePlanner:
         self._output_sizes: Counter[str] = Counter()
         self.closed_until: dict[str, float] = {}
         """By site. No job pins further space there while it is being cleared for an output."""
+        self.displaced_ids: dict[str, Integers] = {}
+        """By site, the pinned files whose readers move to other copies, because an output needs their space."""
         self.is_active = True
         """Whether a worker, a recall or a fill is under way, so that space may still be released."""
         self.active_at = context.started_at
@@ -144,12 +148,18 @@ class SpacePlanner:
         factor = self.cache.estimate_capacity(site) / size
         return self.cache.fits_empty_site({name: int(factor * each) for name, each in demand.items()})
 
+    def _find_prior_claim(self, site: str, job_id: int | None) -> SpaceClaim | None:
+        """Return another job's claim that holds against this one."""
+        if not (claim := self.claims.get(site)) or claim.job_id == job_id:
+            return None
+        is_earlier = job_id is not None and self.positions.get(job_id, math.inf) < self.positions.get(claim.job_id, 0)
+        return None if is_earlier else claim
+
     def get_spare_size(self, site: str, job_id: int | None = None) -> float:
-        claim = self.claims.get(site)
-        return max(claim.spare_size, 0) if claim and claim.job_id != job_id else math.inf
+        return max(claim.spare_size, 0) if (claim := self._find_prior_claim(site, job_id)) else math.inf
 
     def use_spare_size(self, site: str, size: float, job_id: int | None = None) -> None:
-        if (claim := self.claims.get(site)) and claim.job_id != job_id:
+        if claim := self._find_prior_claim(site, job_id):
             claim.spare_size -= size
 
     def estimate_budget(self, now: float, job_input: JobInput, allowance: Allowance, site: str) -> float:
@@ -293,6 +303,19 @@ class SpacePlanner:
             file_ids |= pinned_ids
         return blockers
 
+    def displace_files(self, now: float, site: str, blockers: list[Booking], size: int) -> None:
+        """Choose `size` of the files that `blockers` pin at `site`, and copy those that no other site has."""
+        index, bit = self._index, self._index.site_bits[site]
+        proposals = [each.proposal for each in blockers if not each.job.spec.files_per_task]
+        if not proposals:
+            return
+        file_ids = np.unique(np.concatenate([each.job_input.file_ids[each.sources == bit] for each in proposals]))
+        file_ids = file_ids[(index.sealed[file_ids] & bit > 0) & (index.durable[file_ids] == 0)]
+        has_copy = index.sealed[file_ids] | index.incomplete[file_ids] | index.pending[file_ids] > bit
+        file_ids = file_ids[(~has_copy).argsort(kind="stable")]
+        file_ids = self.displaced_ids[site] = file_ids[: index.sizes[file_ids].cumsum().searchsorted(size) + 1]
+        self._stager.copy_replicas(now, site, file_ids[index.sealed[file_ids] == bit].tolist(), UNNEEDED)
+
     def sum_pinned_size(self, site: str) -> int:
         return sum(each.proposal.uses[site].size for each in self._bookings.values() if site in each.proposal.uses)
 
@@ -311,31 +334,46 @@ class SpacePlanner:
     def claim_space(self, now: float, proposal: Proposal) -> bool:
         """Return whether the job holds the claim at each site of `proposal`."""
         job = proposal.job
-        if any(self.claims[site].job_id != job.job_id for site in self.claims.keys() & proposal.uses):
+        if any(self._find_prior_claim(site, job.job_id) for site in proposal.uses):
             return False
+        for other_id in {self.claims[site].job_id for site in self.claims.keys() & proposal.uses} - {job.job_id}:
+            self.release_claims(other_id)
         for site in proposal.uses.keys() - self.claims.keys():
             # Files spread unevenly over servers, so the job may need more than its size.
             size = 1.2 * proposal.uses[site].size + (job.spec.output_size or 0)
             self.claims[site] = SpaceClaim(job.job_id, now, self.get_input_capacity(site) - size, now)
         return True
 
-    def move_blocking_files(self, now: float, plan: Proposal) -> None:
-        """Move the last replicas of later jobs to other sites, if the job would fit without them."""
-        job_input, site = plan.job_input, plan.site
-        is_new = self.find_new_files(plan, site)
+    def gather_files(self, now: float, plan: Proposal) -> None:
+        """Bring a claimant's files to its site as space becomes free, and move later jobs' files to other sites."""
+        job_input, site, index = plan.job_input, plan.site, self._index
+        is_new, file_ids = self.find_new_files(plan, site), job_input.file_ids
         if job_input.job.spec.files_per_task or not is_new.any():
             return
+        is_available = is_new & ((index.get_reachable(file_ids) > 0) | index.is_recalling[file_ids])
+        victims = self._select_victims(now, plan, is_new, UNPINNED)
+        if victims is None and not self.sum_pinned_size(site):
+            return
+        if victims is None:
+            victims = self._select_victims(now, plan, is_available, UNNEEDED, allows_shortfall=True)
+        victim_ids = np.array(victims, np.int64)
+        tiers = self.cache.order.classify_replicas(now, victim_ids, site)
+        # A request that evicts for itself would take the job's earlier copies, which are surplus beside their sources.
+        self.cache.evict_replicas(now, site, victim_ids[tiers < Tier.SPOOLED].tolist())
+        self._stager.copy_replicas(now, site, victim_ids[tiers == Tier.QUEUED_LAST].tolist(), UNNEEDED)
+        # If the other sites are full too, each file that comes from there makes space for one that leaves.
+        if is_available.any():
+            self.request_files(now, job_input, np.flatnonzero(is_available), site, [_FREE_SPACE])
+
+    def _select_victims(
+        self, now: float, plan: Proposal, is_new: Booleans, allowance: Allowance, allows_shortfall: bool = False
+    ) -> list[int] | None:
+        job_input, site = plan.job_input, plan.site
         demand = self.cache.compute_demand(site, Contents(job_input.content_ids[is_new], job_input.sizes[is_new]))
         demand += self._stager.compute_pending_demand(site)
-        victims = np.array(self.cache.select_victims(now, site, demand, UNPINNED, job_input.file_ids) or (), np.int64)
-        tiers = self.cache.order.classify_replicas(now, victims, site)
-        if (tiers == Tier.QUEUED_LAST).any():
-            # Otherwise the next copies would evict the earlier ones, which are surplus while their sources exist.
-            self.cache.evict_replicas(now, site, victims[np.isin(tiers, (Tier.SURPLUS, Tier.QUEUED_SURPLUS))].tolist())
-            self._stager.copy_replicas(now, site, victims[tiers == Tier.QUEUED_LAST].tolist(), UNNEEDED)
-            # If the other sites are full too, each file that comes from there makes space for one that leaves.
-            if len(indexes := np.flatnonzero(is_new & (self._index.get_reachable(job_input.file_ids) > 0))):
-                self.request_files(now, job_input, indexes, site, [_FREE_SPACE])
+        return self.cache.select_victims(
+            now, site, demand, allowance, job_input.file_ids, allows_shortfall=allows_shortfall
+        )
 
     def release_claims(self, job_id: int) -> None:
         self.claims = {site: claim for site, claim in self.claims.items() if claim.job_id != job_id}

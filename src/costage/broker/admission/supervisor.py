@@ -19,7 +19,7 @@ from costage.broker.cache.eviction import RECALLABLE, UNNEEDED, UNPINNED
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 from costage.broker.cache.staging import Stager
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
-from costage.broker.jobs.bookings import Booking
+from costage.broker.jobs.bookings import Booking, build_proposal
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Reason, WaitCause, describe_silence
 from costage.broker.tape.dispatch import RecallDispatcher
@@ -85,8 +85,25 @@ class Replanner:
             booker.update_booking(
                 booking, Staging(replace(booking.proposal, sources=booking.proposal.sources * 0, uses={}))
             )
-        elif not booking.job.spec.files_per_task:
+        elif not (booking.job.spec.files_per_task or self._leave_displaced_files(booker, booking)):
             self._repair_sources(booker, booking, is_missing)
+
+    def _leave_displaced_files(self, booker: Booker, booking: Booking) -> bool:
+        """Read the files whose space an output needs from other sites, and return whether their links allow that."""
+        index, proposal, job_id = self._index, booking.proposal, booking.job.job_id
+        file_ids, sources = proposal.job_input.file_ids, proposal.sources.copy()
+        for site, displaced_ids in booker.space.displaced_ids.items():
+            is_displaced = (proposal.sources == index.site_bits[site]) & np.isin(file_ids, displaced_ids)
+            for bit in (bit for name, bit in index.site_bits.items() if name != site):
+                sources[is_displaced & (index.get_reachable(file_ids) & bit > 0)] = bit
+        if (sources == proposal.sources).all():
+            return False
+        moved = build_proposal(index, proposal.job_input, proposal.site, sources)
+        demand = booker.costs.compute_demand(moved, booking.held_worker_count)
+        links = (key for key in demand if key.kind is WaitCause.LINK)
+        if is_feasible := all(demand[key] <= booker.timeline.get_free_amount(job_id, key) for key in links):
+            booker.update_booking(booking, Staging(moved))
+        return is_feasible
 
     def _leave_closed_site(self, now: float, booking: Booking) -> bool:
         """Requeue a task job whose site has lost the slots for even one worker, and return whether it did."""
@@ -191,11 +208,12 @@ class Replanner:
         return booker.update_booking(booking, staging)
 
     def relieve_outputs(self, now: float, space: SpacePlanner, stager: Stager) -> None:
-        """A site takes no further pins while an output waits for pinned space; later their holders are revoked."""
-        timeout = self._context.config.server_lost_timeout
+        """While an output waits for pinned space, its site takes no pins and readers leave. Later jobs are revoked."""
+        timeout, space.displaced_ids = self._context.config.server_lost_timeout, {}
         for site in self._index.site_bits:
-            if space.list_output_blockers(now, site, timeout / 10):
+            if blockers := space.list_output_blockers(now, site, timeout / 10):
                 space.closed_until[site] = now + SILENCE_TIMEOUT
+                space.displace_files(now, site, blockers, stager.get_overdue_demand(now, site, timeout / 10).total())
             for booking in space.list_output_blockers(now, site, timeout):
                 end_time = (booking.started_at or math.inf) + self._lifecycle.runtimes.predict_runtime(booking.job)
                 if end_time < now + timeout and stager.may_outputs_wait(now, site, 2 * timeout):

@@ -19,6 +19,7 @@ from costage.model.jobs import (
     OVERRUN_CODE,
     STOP_CODES,
     TASKS_LOST_CODE,
+    UNRESPONSIVE_CODE,
     Job,
     JobKind,
     JobState,
@@ -45,6 +46,8 @@ MAX_ATTEMPT_COUNT = 10
 MAX_NOTICE_COUNT = 32
 _MAX_NAMED_FILE_COUNT = 10
 _LAST_SAVE_TIMEOUT = 30.0
+_TRANSIENT_CODES = (WaitCause.LINK, UNRESPONSIVE_CODE)
+"""A job of several shares that is revoked for these runs its unfinished ones again, as it does starved ones."""
 _NO_REASON = Reason("", "")
 _ENDS = {JobState.COMPLETED, JobState.FAILED, JobState.CANCELLED}
 TRANSITIONS = {
@@ -200,6 +203,7 @@ class JobLifecycle:
         should_requeue = (
             (
                 reason.code == TASKS_LOST_CODE
+                or (state is JobState.REVOKED and reason.code in _TRANSIENT_CODES and count_tasks(job) > 1)
                 or booking.started_at is None
                 or (state is JobState.REVOKED and job.spec.on_revoke is RevokePolicy.REQUEUE)
             )
