@@ -1,7 +1,8 @@
 # Journal
 
 One entry for each design decision, with its options, numbers and failures. Start with [the open faults](open-faults.md).
-Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, its fix and its test.
+The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Models found most of them. Commit 8bc3ed73 has one
+`journal/bug-*.md` file for each, named by its id, with its symptom, test and cost.
 
 | Entry | Subject |
 | --- | --- |
@@ -19,6 +20,16 @@ Each `bug-*.md` file describes one bug: who found it, how it showed, its cause, 
 | [bugs-tape](bugs-tape.md) | Bugs in recalls and the mover |
 | [catalog-corrections](catalog-corrections.md) | Correcting and removing catalog entries |
 | [catalog-import](catalog-import.md) | Importing the catalog |
+| [cause-complete-outputs](cause-complete-outputs.md) | Bugs in deciding that an output is complete |
+| [cause-control-state](cause-control-state.md) | Bugs from trusting the control plane's own disks, members and leader |
+| [cause-guessed-intent](cause-guessed-intent.md) | Bugs from guessing what a task meant |
+| [cause-library-defaults](cause-library-defaults.md) | Bugs from libraries that skip, normalize or drop silently |
+| [cause-mount-versions](cause-mount-versions.md) | Bugs from versions and locks on the mount |
+| [cause-recovery-search](cause-recovery-search.md) | Bugs from rebuilding names out of pieces |
+| [cause-retries](cause-retries.md) | Bugs from running a task again |
+| [cause-scheduler-waits](cause-scheduler-waits.md) | Bugs in which a job waited for ever, or got no notice |
+| [cause-stale-knowledge](cause-stale-knowledge.md) | Bugs from acting on old or missing knowledge of storage |
+| [cause-tape-errors](cause-tape-errors.md) | Bugs from blaming a file for a tape service's fault, or the reverse |
 | [comparison](comparison.md) | Jobs an hour against XCache and stage-then-run |
 | [conditional-requests](conditional-requests.md) | Conditional requests |
 | [congested-links](congested-links.md) | Task jobs on a congested link |

@@ -75,7 +75,7 @@ before it acknowledges it, and that conditions are evaluated only afterwards. It
 | The log lacks the latest delta after a Raft snapshot was received, or after five log files of checkpoint pages. Idleness alone, our first suspicion, does not do it: an active broker commits every 10 s, and without one the log does not grow. | The backend is searched too. |
 | A member that was catching up reported the position from before its start, or none, although it acknowledged entries. | It serves its status throughout, and reads its disk again every 5 s. |
 | A member with a damaged disk and an uncommitted delta made both intact ones outdated, so only one voted. | After etcd exits, the member is absent for 8 s. |
-| A member that has just become etcd serves nothing until it has had a quorum. If its only partner dies in that second, a third member that is behind waits for ever. | See [K22](bug-k22-member-without-a-quorum.md). |
+| A member that has just become etcd serves nothing until it has had a quorum. If its only partner dies in that second, a third member that is behind waits for ever. | See [K22](cause-control-state.md). |
 
 ## A long upload lost its channel
 

@@ -20,10 +20,10 @@ Each had `--duration 170 --think-time 3 --fault-interval 8 --admin-operations re
 
 | Seed | Faults | Commit | Reads; acknowledged writes | Result |
 | --- | --- | --- | --- | --- |
-| 4101 | 16, of disks and sites | b57c579 | 3,843; 501 | [Dropped jobs and surplus outputs](bug-restore-under-load.md). One late notice, while the machine stalled. Not run again. |
+| 4101 | 16, of disks and sites | b57c579 | 3,843; 501 | [Dropped jobs and surplus outputs](cause-recovery-search.md). One late notice, while the machine stalled. Not run again. |
 | 4102 | 17, the same kinds | 6242162 | 5,115; 505 | Clean |
 | 4103 | 23, also kills | 44958ae | 4,558; 527 | Clean |
-| 4104 | 17, of all kinds | 713d03e | 4,955; 698 | [A corrupt file was recalled again](bug-t12-7-restore-forgets-recalls.md). Clean after the fix, at f47dd37. |
+| 4104 | 17, of all kinds | 713d03e | 4,955; 698 | [A corrupt file was recalled again](cause-recovery-search.md). Clean after the fix, at f47dd37. |
 | 4105 | 22, of all kinds | f47dd37 | 3,324; 476 | Clean |
 
 The load ends on time even if late faults postpone a period, so its last faults may run without load.

@@ -5,9 +5,9 @@
 A small save took a reservation (2 round trips between sites), cold connections and a write (3), a verification (1), a commit (2) and labels (1).
 A task with three outputs made seven requests to the broker. Each piece cost a synced file and a synced directory.
 
-[An earlier path](small-outputs.md) through the agent was [removed](bug-storage-2-small-saves-without-reservation.md), because nothing bounded or deleted
+[An earlier path](small-outputs.md) through the agent was [removed](cause-stale-knowledge.md), because nothing bounded or deleted
 the pieces of refused saves, and each timeout started another write. The verification was added because
-[a disk was erased](bug-storage-4-one-replica-commit.md) while the other site was still being written. Both faults had to stay fixed.
+[a disk was erased](cause-stale-knowledge.md) while the other site was still being written. Both faults had to stay fixed.
 
 ## Results
 

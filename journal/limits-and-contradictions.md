@@ -10,24 +10,24 @@ has the open cases.
 | L2 | adler32 is weak, and verification ends in the mount or gateway. | No fix; earlier. |
 | L3 | Given a file object, h5py returns fill values for external files. | h5py opens those by a local path, and costage gets no request. |
 | L4 | Clocks must be synchronized. | Outside the fault model. The simulator covers 20 s of skew; real processes are untested with any. |
-| L5 | A reverted etcd member votes. | [Fixed for one site at a time](bug-k2-reverted-etcd-member.md). |
-| L6 | The mount caches an output directory's own name for 1 s. | [Fixed](bug-l6-cached-directory-name.md). |
+| L5 | A reverted etcd member votes. | [Fixed for one site at a time](cause-control-state.md). |
+| L6 | The mount caches an output directory's own name for 1 s. | [Fixed](cause-mount-versions.md). |
 | L7 | `status` lags without a broker, and far down a long queue. | No fix without a quorum; earlier. Fresher estimates are speed work. |
-| L8 | A job without outputs has no directory. | Fixed as K14. Files outside the job's directory [are checked too](bug-l8-partial-results-outside-job-directory.md); jobs older than 400 days are not. |
-| L9 | Requests that reach no gateway go unnoticed. | [Partly fixed](bug-k8-requests-that-reach-no-gateway.md). |
-| L10 | Tasks share linked directories, and repeat side effects. | [Overwrites](bug-k9-local-writes.md) and [shared outputs](bug-r2-4-r2-5-r2-6-repeated-appends.md) are fixed. costage cannot undo a lost task's effect on other systems, such as an append to a local file. |
+| L8 | A job without outputs has no directory. | Fixed as K14. Files outside the job's directory [are checked too](cause-retries.md); jobs older than 400 days are not. |
+| L9 | Requests that reach no gateway go unnoticed. | [Partly fixed](cause-complete-outputs.md). |
+| L10 | Tasks share linked directories, and repeat side effects. | [Overwrites](cause-guessed-intent.md) and [shared outputs](cause-retries.md) are fixed. costage cannot undo a lost task's effect on other systems, such as an append to a local file. |
 | L11 | A program that catches an error and closes its file completes it. | No fix: its system calls equal those of a successful program. |
 | L12 | A second site fails before a repair. | Outside the fault model, which has one site failure. |
 | L13 | Most etcd disks, or all control disks, are lost. | Outside the fault model. |
-| L14 | A name is lost with the control state. | [Fixed](bug-k4-acknowledged-without-label.md). |
-| L15 | A restore lists long-removed outputs. | [Fixed](bug-k6-removed-output-without-markers.md). |
-| L16 | A restore marks later jobs as unfinished. | [Fixed over a readable state](bug-k48-completed-job-after-backup.md), and open otherwise. |
+| L14 | A name is lost with the control state. | [Fixed](cause-recovery-search.md). |
+| L15 | A restore lists long-removed outputs. | [Fixed](cause-recovery-search.md). |
+| L16 | A restore marks later jobs as unfinished. | [Fixed over a readable state](cause-recovery-search.md), and open otherwise. |
 | L17 | Locks do not exclude other mounts. | Fixed as K1. Without a lock the last whole replacement wins, as on a local disk. |
 | L18 | Very unequal hosts are protected against disks only. | No code survives a host that has most of a site's space. The second site keeps promises 2 and 5. |
 | L19 | Notices have thresholds. | They are the requirements' own definition of a missed rate. |
 | L20 | A local job fails with its host. | No fix; earlier. The job is told, and one with tasks queues again. |
 | L21 | Only a dedicated Slurm partition makes a booking firm. | costage cannot overrule Slurm. The job gets a notice at its start deadline, as promise 3 requires. |
-| L22 | A job that exceeds the disks is admitted and revoked; links are not probed. | Such a job [now gets a lower rate](bug-k38-sparse-job-is-revoked.md). Links are still not probed. |
+| L22 | A job that exceeds the disks is admitted and revoked; links are not probed. | Such a job [now gets a lower rate](cause-scheduler-waits.md). Links are still not probed. |
 | L23, L32 | Retained files are evicted, and their readers wait for the window's end. | Partly fixed for waiting jobs. If recent recalls exceed all caches, promise 4 leaves only a wait, for old or for new readers. |
 | L24 to L27, L33 | Second recalls, and files larger than a spool. | See [the limits of tape](tape-limits.md). |
 | L28 | A crash of the mount or a gateway ends its requests, and fails its tasks. | The kernel or TCP ends them, and costage cannot see whether the program repeated them. Failing gives no wrong result. |

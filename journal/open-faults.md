@@ -1,23 +1,23 @@
 # Open faults
 
 Worst first. The tests are expected failures in `tests/known_bugs`. A fault without one has no test yet, and is known from reading the
-code unless its row says otherwise. The `bug-*.md` entries have the partial fixes and the rejected options.
+code unless its row says otherwise. The `cause-*.md` entries have the partial fixes and the rejected options.
 [The output contract](output-contract.md) lists the rows that it has removed.
 
 ## Lost data
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| K2 | One site fails while a second is reverted with its memory and its block servers, and the third is behind. Their latest commits are lost, which [no fix can prevent](bug-k2-reverted-etcd-member.md). | |
+| K2 | One site fails while a second is reverted with its memory and its block servers, and the third is behind. Their latest commits are lost, which [no fix can prevent](cause-control-state.md). | |
 
 ## Wrong answers
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| T17-3 | An unclosed, compressed or buffered pyarrow stream is released, other than at the end of an `except` clause or at exit. [Its destructor completes the output](bug-t17-3-destructor-of-an-arrow-stream.md). | `test_unclosed_arrow_stream_is_not_saved_when_its_function_returns` |
-| L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](bug-k8-requests-that-reach-no-gateway.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
-| K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](bug-k15-cut-off-reader.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
-| R17-7 | SIGTERM, SIGINT or SIGHUP kills a background writer within 1 s of its command's exit. The task completes with a partial result, since [`kill $!` looks the same](bug-r17-7-terminated-background-writer.md). | `test_writer_that_is_terminated_right_after_its_command_fails_it` |
+| T17-3 | An unclosed, compressed or buffered pyarrow stream is released, other than at the end of an `except` clause or at exit. [Its destructor completes the output](cause-complete-outputs.md). | `test_unclosed_arrow_stream_is_not_saved_when_its_function_returns` |
+| L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](cause-complete-outputs.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
+| K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](cause-complete-outputs.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
+| R17-7 | SIGTERM, SIGINT or SIGHUP kills a background writer within 1 s of its command's exit. The task completes with a partial result, since [`kill $!` looks the same](cause-guessed-intent.md). | `test_writer_that_is_terminated_right_after_its_command_fails_it` |
 | trial 1 | A file that is too large to copy changes during a job, and a task reads it only through a read-only bind mount of its directory. The task completes, since [that sets no access time](task-contract-trial.md#the-remaining-heuristics). Reproduced. | |
 | trial 2 | The user removes or overwrites a returned file before another task writes its path, as between a failure and its `retry`. The job completes without that version, with a notice, and its task does not run again. Reproduced. | |
 | trial 3 | A run of a `{file}` command rewrites a file with bytes that begin with all of its old ones, and that file exceeds 4 KiB or is not among the last 64. It counts as an append, so the earlier version is not kept. Reproduced. | |
@@ -29,18 +29,18 @@ code unless its row says otherwise. The `bug-*.md` entries have the partial fixe
 
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
-| R19-1 | A new `O_APPEND` file is renamed on the mount while it is open, and another client saves that name. Its close [fails with `EIO`](bug-r19-1-concatenated-replacements.md). The fix of T17-6 caused it. | `test_later_rename_of_an_open_appended_file_replaces_an_earlier_one` |
-| control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](bug-control-16-backlog-eviction.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
+| R19-1 | A new `O_APPEND` file is renamed on the mount while it is open, and another client saves that name. Its close [fails with `EIO`](cause-mount-versions.md). The fix of T17-6 caused it. | `test_later_rename_of_an_open_appended_file_replaces_an_earlier_one` |
+| control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](cause-scheduler-waits.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
 | K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |
-| R17-5 | A command does not wait for its helper, whose child then gets SIGKILL from a handler or `PR_SET_PDEATHSIG`. The task [fails, sometimes by chance](bug-r17-5-helper-kills-its-child.md). The fix of unnoticed background kills caused it. | `test_terminated_helper_may_kill_its_child` |
+| R17-5 | A command does not wait for its helper, whose child then gets SIGKILL from a handler or `PR_SET_PDEATHSIG`. The task [fails, sometimes by chance](cause-guessed-intent.md). The fix of unnoticed background kills caused it. | `test_terminated_helper_may_kill_its_child` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |
-| copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`, since [its disk may be old](bug-tape-first-reads-logged-as-lost.md). Nothing is read twice. | `test_reboot_does_not_make_first_reads_count_as_lost_copies` |
+| copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`, since [its disk may be old](cause-tape-errors.md). Nothing is read twice. | `test_reboot_does_not_make_first_reads_count_as_lost_copies` |
 | outside 9 | Only one file is requested while a remote recall command calls every file missing. The intact file fails until a retry; [a bad file looks the same](tape-limits.md). | `test_lost_namespace_of_a_recall_command_fails_no_lone_file` |
 | K54 | Open, replaced outputs exceed a quarter of a site, their reader reaches no agent for 5 minutes, or both of their sites are lost in turn. Their reads fail. | `test_open_replaced_outputs_may_exceed_a_quarter_of_a_site` |
-| R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](bug-r6-8-directory-locks.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
+| R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](cause-mount-versions.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
-| R21-2 | After `retry --exclude`, a task opens its earlier output without truncation, only to replace it. [It fails](bug-r21-2-replacement-after-an-exclusion.md). The fix of R18-5 caused it. | `test_task_may_touch_and_replace_its_output_after_an_exclusion` |
-| T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](bug-t12-6-saves-take-reserved-space.md), and it fails. | `test_other_users_take_no_reserved_output_space` |
+| R21-2 | After `retry --exclude`, a task opens its earlier output without truncation, only to replace it. [It fails](cause-retries.md). The fix of R18-5 caused it. | `test_task_may_touch_and_replace_its_output_after_an_exclusion` |
+| T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](cause-stale-knowledge.md), and it fails. | `test_other_users_take_no_reserved_output_space` |
 | late start | A job is cancelled, also by a ban, while its site's agent is down. Its workers hear only from that agent, so their commands go on, and assigned tasks and `{file}` runs start. They can write local files, but no output. | `test_no_command_starts_after_a_cancellation_while_the_agent_is_down` |
 | trial 7 | A job without `--output` is cancelled, or loses a supervisor. Its snapshot of up to 50 MB, or that supervisor's copies, stay in `.costage-USER/` until the user removes them. | |
 

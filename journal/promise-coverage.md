@@ -6,7 +6,7 @@ documents, all others are unchecked for this release, except by the test suite.
 | Promises | Commit | Method |
 | --- | --- | --- |
 | P1, P2, P4, P5, P11, P15 to P19, P25, P27, P46, P52, P57, P58, P85, P88; in part P12, P21 to P24, P28, P32, P35, P62, P63 | f949805 | Random history, seed 9101: process, network and rollback faults, 1,503 requests; clean |
-| The same | f949805 | Seed 9102: drains and a restore, 925 requests; [a restore's search hid outputs](bug-t4-3-search-hides-outputs.md) |
+| The same | f949805 | Seed 9102: drains and a restore, 925 requests; [a restore's search hid outputs](cause-recovery-search.md) |
 | The same | f949805 | Seed 9103: drains and disk faults, 3,358 requests; clean |
 | P25, P27, P28 | f949805 | Ten jobs with tasks, under 25 cancellations and seven kills |
 | P26, P29, P33, P35, P36, P96 | f949805 | One probe each |

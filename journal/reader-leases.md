@@ -29,4 +29,4 @@ They were compared by reasoning; only the last was built.
 - Leased replicas may take a quarter of a site, and never space within `output_fraction`. That bound needs no message from a waiting
   save. Those over a day old end first.
 
-A leased version is [repaired in place](bug-k54-open-replaced-output.md).
+A leased version is [repaired in place](cause-recovery-search.md).

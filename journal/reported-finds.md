@@ -1,7 +1,7 @@
 # Reported finds that are still open
 
 Models that tested the unchanged programs reported these, and each control passed. [Open faults](open-faults.md) names their tests.
-A find with a partial fix, or with rejected options, has its own `bug-*.md` entry.
+A find with a partial fix, or with rejected options, is in the `cause-*.md` entry for its cause.
 
 ## R1-3 and R1-4: regressions of the mount's fixes
 

@@ -25,7 +25,7 @@ a withdrawn share would work at a lagging site. The cost is that a share belongs
 | 90% of a site's space for outputs | The first choice, because every existing test still passed. It left the other 599 users a tenth. |
 | The space divided by the number of users | Users come from token issuers, so their number is unknown. |
 | A part of what is still free | A quota would shrink under a job that was admitted. |
-| **Half** | Chosen. Others keep as much as the largest user has. Two such users filled two sites, so it now [shrinks in a full cluster](bug-k41-default-quotas-fill-space.md). |
+| **Half** | Chosen. Others keep as much as the largest user has. Two such users filled two sites, so it now [shrinks in a full cluster](cause-stale-knowledge.md). |
 
 ## Reservations
 

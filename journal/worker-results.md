@@ -35,7 +35,7 @@ scanner answers "not a word" for every construct that it does not know, which se
 ## Workers that write one file (A35)
 
 The first check inferred collisions from inotify, which has no process ids. It missed some and invented others, and
-[a seccomp filter](bug-k9-local-writes.md) has replaced it.
+[a seccomp filter](cause-guessed-intent.md) has replaced it.
 
 ## Tasks that use one name under `/outputs`
 
