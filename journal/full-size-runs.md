@@ -147,3 +147,11 @@ of their time for 5 s, so the machines may explain the few late sequential worke
 The first four are decisions of the scheduler, as read from the jobs' statuses and the metrics.
 **The simulator does not show them.** With this seed and commit it completes all 20 jobs on rate in 1,085 s (47.7% of the bound), and its drives wait 151 s for cache.
 No worker starves there, so no job needs a second attempt for that. Add starved shares and slow saves to it before the next run on separate machines.
+
+## The main benchmark again
+
+The questions, for one run of seed 733 on the same 71 hosts:
+
+1. Do all 20 jobs end, now that space follows the read plan and a starved share runs again at once?
+2. The simulation with starved tasks and slow saves takes 1,060 to 1,240 s. What does it still lack?
+3. Are scans on rate on separate machines, now that block servers stay within their memory?

@@ -277,7 +277,9 @@ def test_claim_does_not_hold_against_a_job_that_the_plan_runs_earlier(create_mod
     assert space.claim_space(model.now, claimant) and not space.claim_space(model.now, other)
     assert space.get_spare_size("east", job_ids[1]) == 0
     space.positions = {job_ids[1]: 0, job_ids[0]: 1}
-    assert space.claim_space(model.now, other) and not space.claim_space(model.now, claimant)
+    assert space.claim_space(model.now + 1, other) and not space.claim_space(model.now + 1, claimant)
+    space.release_claims(job_ids[1])
+    assert space.claim_space(model.now + 2, claimant) and space.claims["east"].claimed_at == model.now
 
 
 def test_deadlocked_job_is_not_refused_while_another_site_can_take_what_outputs_displace(create_model):
@@ -291,3 +293,14 @@ def test_deadlocked_job_is_not_refused_while_another_site_can_take_what_outputs_
     model.outputs.send_requests()
     assert plan.is_local and not scheduler._space.has_space_after_moves(model.now, plan)
     assert "west" in scheduler._complete_round._find_forced_plan(plan).uses
+
+
+def test_claimant_replaces_its_own_files_until_the_link_carries_the_other_shares(create_model):
+    sites = (*ONE_CACHE_SITES, Site("west", 20, (Server(count=5, capacity=2 * 10**9),)))
+    model = create_model({"a": 120, "small": 1}, sites=sites, default_link=LinkConditions(rate=500e6))
+    model.run_job("/data/a", kind=JobKind.STAGE, site="west")
+    model.wait_for_state(model.submit("/data/small", site="west", worker_count=1, runtime=1000), "running")
+    model.run_job(tuple(f"/data/a/{index:04d}" for index in range(77)), kind=JobKind.STAGE)
+    # Each worker has files of both halves, and the link carries only nine workers.
+    model.wait_for_state(model.submit("/data/a", worker_count=20, rate=50e6), "completed", timeout=120)
+    assert model.summarize_tape().amplification == 1

@@ -18,7 +18,7 @@ from costage.broker.admission.placement import TASKS_PER_WORKER
 from costage.broker.admission.pool import MAX_LOCAL_WAIT_FRACTION, SOURCE_WAITS, DiskPool
 from costage.broker.admission.proposer import Proposer, Staging
 from costage.broker.admission.recall_gate import RecallGate
-from costage.broker.admission.space import SpacePlanner
+from costage.broker.admission.space import MAX_LOCAL_FRACTION, SpacePlanner
 from costage.broker.admission.timeline import Timeline, get_start_duration, get_task_time_limit
 from costage.broker.cache.eviction import RECALLABLE, UNNEEDED, UNPINNED, Allowance
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns
@@ -35,8 +35,6 @@ _ADMISSION_LEAD = 4.0
 """Admission pins space, so it waits until the job is expected to start within this many staging times after staging."""
 _MAX_FILL_WAIT_FRACTION = 0.25
 """A job that could start with remote reads waits for its fills only if they take this part of its run time."""
-_MAX_LOCAL_FRACTION = 0.9
-"""A job that needs more of its site's cache reads the rest remotely."""
 _MAX_ROUND_TRIP_FRACTION = 0.02 / 12
 """A remote start takes about 12 round trips, which may be 2% of the run time."""
 _FILL_LATENCY = 3.0
@@ -162,7 +160,7 @@ class Decider:
         is_task_scan = job.spec.files_per_task and self.costs.get_known_cost(job)
         if space.is_idle or (is_overdue and not (is_task_scan or self.costs.needs_local_reads(job))):
             return False
-        return size < _MAX_LOCAL_FRACTION * space.get_input_capacity(site) and space.cache.is_site_writable(now, site)
+        return size < MAX_LOCAL_FRACTION * space.get_input_capacity(site) and space.cache.is_site_writable(now, site)
 
     def _has_avoidable_remote_reads(self, proposal: Proposal) -> bool:
         """A sparse reader needs all files locally, and a short job each worker's first file."""
@@ -244,7 +242,7 @@ class Decider:
             return [RECALLABLE, Allowance(math.inf, math.inf, deferral, True), *[UNPINNED] * self.space.is_deadlocked]
         shortage = job_input.sizes[is_needed & (sealed & self.index.site_bits[site] == 0)].sum()
         shortage -= max(self.space.estimate_budget(now, job_input, UNNEEDED, site), 0)
-        recall_time = tape.mount_time + max(shortage, 0) / tape.drive_rate
+        recall_time = tape.mount_time + max(shortage, 0) / (tape.drive_rate * max(len(self.context.config.movers), 1))
         if (wait_time := now - claim.claimed_at) <= recall_time:
             return []
         # The other jobs may be blocked themselves, so a wait is expected to take at least as long again.

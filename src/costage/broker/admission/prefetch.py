@@ -195,17 +195,19 @@ class TapePrefetcher:
         for each in self._context.config.movers if self.stager.buffered_ids else ():
             self._deliver_files(now, each.name, [])
         if self.is_short_of_space and not (self._space.is_active or self.stager.count_pending_replicas()):
-            self._unserved_id = self._unserved_id or self._find_nearest_job() or self._first_job[0]
+            self._unserved_id = self._unserved_id or self._find_nearest_job()
 
-    def _find_nearest_job(self) -> int | None:
-        """Return the job without tasks that has part of its files, and lacks the fewest bytes."""
-        sizes = {}
+    def _find_nearest_job(self) -> int:
+        """Return the job without tasks that has files and lacks the fewest bytes; without one, the first job."""
+        sizes, claimant_ids = {}, {claim.job_id for claim in self._space.claims.values()}
         for request in self._requests:
             job_input, job = request.job_input, request.job_input.job
             size = job_input.sizes[self._index.find_cold_files(job_input.file_ids)].sum()
-            if request.end_time is None and not job.spec.files_per_task and 0 < size < job.total_size:
+            # A claimant without cold files resolves a deadlock itself, and another job would evict its files.
+            is_candidate = request.end_time is None and (0 < size < job.total_size or job.job_id in claimant_ids)
+            if is_candidate and not job.spec.files_per_task:
                 sizes[job.job_id] = size
-        return min(sizes, key=sizes.__getitem__, default=None)
+        return min(sizes, key=sizes.__getitem__, default=self._first_job[0])
 
     def _get_latest_cartridge(self, mover: str) -> str:
         return self._tape.latest_cartridges.get(mover, ("", 0))[0]

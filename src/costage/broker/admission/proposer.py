@@ -10,7 +10,7 @@ import numpy as np
 from costage.broker.admission.calendars import Resource
 from costage.broker.admission.costs import CostModel
 from costage.broker.admission.placement import TASKS_PER_WORKER, Placer, get_source_capacity
-from costage.broker.admission.space import SpacePlanner
+from costage.broker.admission.space import MAX_LOCAL_FRACTION, SpacePlanner
 from costage.broker.cache.eviction import Allowance
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 from costage.broker.jobs.bookings import Proposal, build_proposal
@@ -49,7 +49,9 @@ class Proposer:
         def get_usable_rate(resource: Resource) -> float:
             return get_capacity(resource) / (link_factor if resource.kind is WaitCause.LINK else 1)
 
-        must_be_remote = job.total_size > self._space.get_input_capacity(site)
+        # Only a measured link factor makes a job wait for nearly all of its site's cache.
+        fraction = 1 if self._costs.get_known_cost(job) else MAX_LOCAL_FRACTION
+        must_be_remote = job.total_size > fraction * self._space.get_input_capacity(site)
         link_factor = 1 if must_be_remote else self._costs.get_cost(job).link_factor
         disk_rate = self._costs.get_streaming_ceiling(job, source)
         return min(get_source_capacity(get_usable_rate, source, site), disk_rate) / job.rate

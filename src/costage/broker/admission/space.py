@@ -25,6 +25,8 @@ _FREE_SPACE = Allowance(-1)
 """It evicts nothing."""
 USABLE_FRACTION = 0.85
 """The part of all caches that plans count on. Uneven servers, outputs and second replicas take the rest."""
+MAX_LOCAL_FRACTION = 0.9
+"""A job that needs more of its site's cache reads the rest remotely."""
 MAX_OVERTAKE_COUNT = 8
 """Jobs that need no new space release some by running, so this many may pin replicas beside a claim."""
 
@@ -53,6 +55,8 @@ class SpacePlanner:
         self._context, self._index, self.cache, self._stager = context, index, cache, stager
         self._bookings, self._find_needed = table.bookings, table.find_needed_files
         self.claims: dict[str, SpaceClaim] = {}
+        self._claim_times: dict[int, float] = {}
+        """By job id, the time of its first claim, which counts again if an earlier job has had the claim meanwhile."""
         self.positions: dict[int, int] = {}
         """By job id, in the order of the read plan; empty without one. A claim does not hold against earlier jobs."""
         self.allowances = Allowance(0, cache.order.short_deferral), UNNEEDED, REDELIVERABLE
@@ -128,6 +132,10 @@ class SpacePlanner:
     def begin_round(self) -> None:
         """Sum the declared output sizes of the bookings at the two sites that will store each."""
         context, self._output_sizes, self._budget_limits = self._context, Counter(), {}
+        statuses = context.state.job_statuses
+        self._claim_times = {
+            key: time for key, time in self._claim_times.items() if key in statuses and not statuses[key].state.is_final
+        }
         for site in self._index.site_bits:
             self._output_sites[site] = [
                 each.site for each in context.servers.list_output_layouts(context.config, site, 0)[:2]
@@ -336,12 +344,13 @@ class SpacePlanner:
         job = proposal.job
         if any(self._find_prior_claim(site, job.job_id) for site in proposal.uses):
             return False
-        for other_id in {self.claims[site].job_id for site in self.claims.keys() & proposal.uses} - {job.job_id}:
-            self.release_claims(other_id)
+        other_ids = {self.claims[site].job_id for site in self.claims.keys() & proposal.uses} - {job.job_id}
+        self.claims = {site: claim for site, claim in self.claims.items() if claim.job_id not in other_ids}
+        claimed_at = self._claim_times.setdefault(job.job_id, now)
         for site in proposal.uses.keys() - self.claims.keys():
             # Files spread unevenly over servers, so the job may need more than its size.
             size = 1.2 * proposal.uses[site].size + (job.spec.output_size or 0)
-            self.claims[site] = SpaceClaim(job.job_id, now, self.get_input_capacity(site) - size, now)
+            self.claims[site] = SpaceClaim(job.job_id, claimed_at, self.get_input_capacity(site) - size, now)
         return True
 
     def gather_files(self, now: float, plan: Proposal) -> None:
@@ -371,11 +380,12 @@ class SpacePlanner:
         job_input, site = plan.job_input, plan.site
         demand = self.cache.compute_demand(site, Contents(job_input.content_ids[is_new], job_input.sizes[is_new]))
         demand += self._stager.compute_pending_demand(site)
-        return self.cache.select_victims(
-            now, site, demand, allowance, job_input.file_ids, allows_shortfall=allows_shortfall
-        )
+        # The job's other files may have to leave too, since links carry only so many of its workers.
+        kept_ids = job_input.file_ids[plan.sources == self._index.site_bits[site]]
+        return self.cache.select_victims(now, site, demand, allowance, kept_ids, allows_shortfall=allows_shortfall)
 
     def release_claims(self, job_id: int) -> None:
+        self._claim_times.pop(job_id, None)
         self.claims = {site: claim for site, claim in self.claims.items() if claim.job_id != job_id}
 
     def record_admission(self, proposal: Proposal) -> None:
