@@ -13,7 +13,7 @@ import select
 import socket
 import struct
 from collections import deque
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterable
 
 from OpenSSL import SSL
 
@@ -23,6 +23,7 @@ HANDSHAKE_TIMEOUT = 60.0
 """Also covers the first bytes of the first request."""
 CLOSE_TIMEOUT = 30.0
 _MAX_RECORD_SIZE = 1 << 14
+_MAX_JOINED_SIZE = 1 << 18
 _MAX_READ_RECORD_COUNT = 64
 _REJECTION_ALERT = re.compile("alert (unknown ca|(bad |unsupported )?certificate)")
 _TCP_INFO = struct.Struct("44xI8xI")
@@ -78,6 +79,12 @@ class TlsTransport(asyncio.Transport):
         if len(self._unsent) == 1 and not self._send_buffers():
             self._loop.add_writer(self._socket.fileno(), self._continue_sending)
             self._protocol.pause_writing()
+
+    def writelines(self, chunks: Iterable[bytes | bytearray | memoryview]) -> None:
+        """Join small chunks, since each write costs a record and a system call."""
+        for is_small, group in itertools.groupby(chunks, lambda chunk: len(chunk) < _MAX_JOINED_SIZE):
+            for chunk in [b"".join(group)] if is_small else group:
+                self.write(chunk)
 
     async def send_from_thread(self, chunks: Generator[Buffer, None, None]) -> None:
         """Produce and send `chunks`, which may block, in one thread. That keeps them in one core's cache.

@@ -239,10 +239,8 @@ class XrootConnection(asyncio.Protocol):
 
     def _send_reply(self, call: _Call, reply: Reply) -> None:
         call.has_replied = True
-        if _has_reply(call.request):
-            for chunk in reply.encode_message(call.stream_id, is_deferred=call.is_deferred):
-                if not self._transport.is_closing():
-                    self._transport.write(chunk)
+        if _has_reply(call.request) and not self._transport.is_closing():
+            self._transport.writelines(reply.encode_message(call.stream_id, is_deferred=call.is_deferred))
 
     def _refuse_client(self, call: _Call, error: Exception) -> None:
         self._send_reply(call, replies.build_error_reply(error))

@@ -258,10 +258,9 @@ class OpenFiles:
                     file = self._inputs.get(handle)
                     parts = file.read_ranges(ranges) if file else [self._read_output(handle, *each) for each in ranges]
                     headers = itertools.starmap(VECTOR_ELEMENT.pack, batch)
-                    data = b"".join(itertools.chain.from_iterable(zip(headers, parts, strict=True)))
-                    del parts
+                    chunks = list(itertools.chain.from_iterable(zip(headers, parts, strict=True)))
                     remaining_count -= len(batch)
-                    yield Reply([data], Status.PARTIAL if remaining_count else Status.OK)
+                    yield Reply(chunks, Status.PARTIAL if remaining_count else Status.OK)
 
     def _list_directory(self, path: str, returns_status: bool) -> Iterator[Reply]:
         """The entry `.` announces that a line with its status follows each name."""
