@@ -2,22 +2,30 @@
 
 import contextlib
 import email
+import http.server
 import json
 import random
 import socket
 import ssl
+import threading
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
 from xml.etree import ElementTree
 
 import pytest
+from msgspec.structs import replace
 
+import costage
 from costage.model import segments
+from costage.model.identity import Identity
+from costage.protocol.tls import create_server_context
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.archiving import register_entries
 from costage.testbed.interfaces import GatewayConnection
 from tests.programs import INTERFACE_TOPOLOGY, build_grid_environment, pause_processes, require_programs
 
+SOURCE_PORT = 9443
 DIGITS = b"0123456789" * 10
 CONTENT = random.Random(0).randbytes(9 * 2**20 + 5)
 UNUSUAL_NAME = "<a href=x> &%41?#\N{GREEK SMALL LETTER MU}"
@@ -25,7 +33,7 @@ UNUSUAL_NAME = "<a href=x> &%41?#\N{GREEK SMALL LETTER MU}"
 
 @pytest.fixture(scope="module")
 def topology():
-    return INTERFACE_TOPOLOGY
+    return replace(INTERFACE_TOPOLOGY, copy_sources=(f"127.*.1:{SOURCE_PORT}", "127.*.4:*"))
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -171,6 +179,106 @@ def test_every_method_needs_a_token_that_covers_the_path(run_requests):
     assert run_requests(lambda send: send("GET", "/outputs/demo/private").body) == b"secret"
 
 
+def test_open_file_is_never_served_after_its_replacement_or_the_end_of_its_share(testbed):
+    def check_reads():
+        def read_file(token):
+            reply = connections[0].fetch_reply("GET", path, headers={"Authorization": f"Bearer {token}"})
+            return reply.body if reply.status == 200 else reply.status
+
+        def read_continuously(connection):
+            while not is_finished.is_set():
+                min_version = versions[-1]
+                assert int(connection.fetch_reply("GET", path).body) >= min_version
+
+        def save_version(version):
+            with client.open(path, "wb") as file:
+                file.write(b"%d" % version)
+            versions.append(version)
+
+        client, path, versions, is_finished = costage.Client(), "/outputs/demo/kept_open", [], threading.Event()
+        connections = [GatewayConnection() for _ in range(8)]
+        save_version(0)
+        with ThreadPoolExecutor(len(connections)) as executor:
+            results = executor.map(read_continuously, connections)
+            try:
+                for version in range(1, 10):
+                    save_version(version)
+            finally:
+                is_finished.set()
+            list(results)
+        client.share_output(path, user="other")
+        assert [read_file(token) for token in other_tokens * 2] == [b"9"] * 4
+        client.share_output(path, user="other", remove=True)
+        assert [read_file(token) for token in other_tokens] == [403] * 2
+        client.remove_output(path)
+        assert read_file(client.session.token) == 404
+
+    # The second may still see the file's name.
+    scopes = ("storage.read:/",), ("storage.read:/", "storage.stage:/outputs/demo")
+    other_tokens = [testbed.issue_token(Identity("other", each)) for each in scopes]
+    testbed.run_function("east", check_reads)
+
+
+def test_third_party_copy_pulls_only_whole_files_from_listed_sources(testbed, run_requests):
+    def check_copies(send):
+        class Source(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                requests.append((self.server.server_port, self.headers["Authorization"]))
+                status, headers = replies[self.path.partition("?")[0]]
+                self.send_response(status)
+                for name, value in headers.items():
+                    self.send_header(name, value)
+                self.end_headers()
+                self.wfile.write(DIGITS)
+
+            def log_message(self, *_):
+                pass
+
+        def copy_file(source, **headers):
+            headers = {"Source": source, "TransferHeaderAuthorization": "Bearer SOURCE"} | headers
+            reply = send("COPY", "/outputs/demo/copied", headers=headers)
+            assert b"SECRET" not in reply.body
+            return reply.body.decode().splitlines()[-1] if reply.status == 202 else reply.status
+
+        requests, context = [], create_server_context(security_directory)
+        listed_url, unlisted_url = (f"https://{host}:{port}" for port in (SOURCE_PORT, SOURCE_PORT + 1))
+        for port in (SOURCE_PORT, SOURCE_PORT + 1):
+            server = http.server.HTTPServer((host, port), Source)
+            server.socket = context.wrap_socket(server.socket, server_side=True)
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+        replies = {
+            "/file": (200, {"Content-Length": 100, "Digest": f"adler32={zlib.adler32(DIGITS):08x}"}),
+            "/moved": (302, {"Location": "/file"}),
+            "/corrupt": (200, {"Content-Length": 100, "Digest": "adler32=00000001"}),
+            "/short": (200, {"Content-Length": 101}),
+            "/unmeasured": (200, {}),
+            "/partial": (206, {"Content-Length": 100}),
+            "/loop": (307, {"Location": "/loop"}),
+            "/unlisted": (302, {"Location": f"{unlisted_url}/file?SECRET"}),
+            "/plain": (302, {"Location": f"http://{host}:{SOURCE_PORT}/file"}),
+        }
+        refused_urls = (
+            unlisted_url,
+            f"http://{host}:{SOURCE_PORT}",
+            f"{listed_url}@{host}:{SOURCE_PORT + 1}",
+            "https://[",
+        )
+        assert [copy_file(f"{url}/file") for url in refused_urls] == [501] * len(refused_urls)
+        assert not requests
+        for name in list(replies)[2:]:
+            assert copy_file(f"{listed_url}{name}?SECRET").startswith("failure: "), name
+        assert copy_file(f"{listed_url}/file", **{"Repr-Digest": "adler=:AAAAAQ==:"}).startswith("failure: ")
+        assert send("GET", "/outputs/demo/copied").status == 404
+        assert copy_file(f"{listed_url}/moved") == "success: Created"
+        assert send("GET", "/outputs/demo/copied").body == DIGITS
+        assert copy_file(f"{listed_url}/file", Overwrite="F") == 412
+        assert set(requests) == {(SOURCE_PORT, "Bearer SOURCE")}
+
+    security_directory = testbed.config.security_directory
+    host = next(agent.address for agent in testbed.config.agents if agent.site == "east").partition(":")[0]
+    run_requests(check_copies)
+
+
 def test_tape_rest_api(testbed, run_requests):
     paths = [f"/data/tape/{name}" for name in ("staged", "cancelled", "corrupt", "missing", "removed", "../invalid")]
 
@@ -262,6 +370,8 @@ def test_gfal2(run_script):
         gfal-copy --parent --checksum adler32 cold $URL/outputs/demo/gfal2/large > /dev/null
         gfal-sum $URL/outputs/demo/gfal2/large adler32 | cut -d' ' -f2
         gfal-ls $URL/outputs/demo/gfal2
+        gfal-copy --just-copy --copy-mode pull $URL/data/gfal2/large $URL/outputs/demo/pulled > /dev/null
+        costage cat /outputs/demo/pulled | cmp - cold
         gfal-rm $URL/outputs/demo/gfal2/large | cut -f2
     """)
     checksum = f"{zlib.adler32(CONTENT):08x}"

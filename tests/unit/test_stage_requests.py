@@ -1,10 +1,12 @@
 """In a request of the gateway's Tape REST API, a bad file fails alone."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
 
 from costage.access.gateway.stage_requests import start_request
+from costage.agent.bulk_stat import stat_paths
 from costage.model.errors import JobRefusedError, PathNotFoundError
 from costage.model.identity import Identity
 from costage.model.jobs import JobState, JobStatus
@@ -15,7 +17,14 @@ class FakeClient:
 
     def __init__(self, sizes):
         self.sizes, self.jobs, self.statuses = sizes, [], []
-        self.session = SimpleNamespace(call=lambda request: self.stat(request.path))
+        self.session, self.lookup_count = SimpleNamespace(call=self.stat_paths), 0
+
+    def stat_paths(self, request):
+        async def stat_path(identity, request):
+            return self.stat(request.path)
+
+        self.lookup_count += 1
+        return asyncio.run(stat_paths(stat_path, Identity("demo"), request))
 
     def stat(self, path):
         if path not in self.sizes:
@@ -40,6 +49,14 @@ def list_failed_paths(client, request):
     assert not request.list_pending_files()
     assert {file.path for file in request.files if file.state == "COMPLETED"} <= set().union(*client.jobs)
     return [file.path for file in request.files if file.state != "COMPLETED"]
+
+
+def test_request_and_each_poll_need_one_lookup():
+    client = FakeClient({f"/data/{index}": 0 for index in range(1000)})
+    request = start_request(client, Identity("demo"), list(client.sizes))
+    client.statuses[0] = JobStatus(0, JobState.QUEUED)
+    request.update_files(client)
+    assert (client.lookup_count, len(client.jobs), len(request.list_pending_files())) == (2, 1, 1000)
 
 
 @pytest.mark.parametrize(("size", "job_count"), [(1, 1), (4, 3)])

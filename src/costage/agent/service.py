@@ -11,6 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from costage.agent.attempts import AttemptGate
+from costage.agent.bulk_stat import stat_paths
 from costage.agent.compute.pilot_server import PilotServer
 from costage.agent.compute.requests import SiteJobRequests
 from costage.agent.compute.runner import JobRunner
@@ -121,6 +122,7 @@ class AgentService:
             GetRevision: self._fetch_revision,
             GetSiteTelemetry: self._meter.get_telemetry,
             user_api.StatPath: lookups.stat_path,
+            user_api.StatPaths: functools.partial(stat_paths, lookups.stat_path),
             user_api.ListDirectory: lookups.list_directory,
             user_api.ListLevels: lookups.list_directory,
             user_api.GetArchiveVersion: lookups.get_archive_version,

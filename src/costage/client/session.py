@@ -34,6 +34,7 @@ from costage.protocol.incidents import record_incident
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
 from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
 from costage.protocol.token_discovery import discover_token, parse_run_index, split_task_token, validate_token_syntax
+from costage.protocol.user_api import StatPaths
 
 REFUSAL_ERRORS = (AccessDeniedError, AuthenticationError, QuotaExceededError, ReservationRevokedError)
 DEFAULT_CALL_TIMEOUT = 30.0
@@ -159,8 +160,8 @@ class Session:
         Retries for `timeout` seconds, and then raises UnavailableError with each agent's failure.
         """
         deadline = time.monotonic() + timeout
-        needs_broker = isinstance(request, BrokerRequest | ConditionalRequest)
-        attempt_timeout = BROKER_ATTEMPT_TIMEOUT if needs_broker else LOOKUP_ATTEMPT_TIMEOUT
+        is_slow = isinstance(request, BrokerRequest | ConditionalRequest | StatPaths)
+        attempt_timeout = BROKER_ATTEMPT_TIMEOUT if is_slow else LOOKUP_ATTEMPT_TIMEOUT
         failures: dict[str, str] = {}
         for round_number in itertools.count(1):
             for address in self._rank_agents(site):

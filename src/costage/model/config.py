@@ -67,6 +67,11 @@ class ServerConfig(ProcessConfig, frozen=True):
             msgspec.structs.force_setattr(self, "host", split_address(self.address)[0])
 
 
+class GatewayConfig(ProcessConfig, frozen=True):
+    copy_sources: tuple[Annotated[str, msgspec.Meta(pattern=r"^[^\s/@]+:[\d*]+$")], ...] = ()
+    """The `host:port` of each HTTPS server from which a third-party copy may pull. `*` matches any text."""
+
+
 class MoverConfig(ProcessConfig, frozen=True):
     drive: str
     spool_capacity: Size = DEFAULT_SPOOL_CAPACITY
@@ -130,7 +135,7 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     agents: tuple[ProcessConfig, ...]
     servers: tuple[ServerConfig, ...]
     movers: tuple[MoverConfig, ...] = ()
-    gateways: tuple[ProcessConfig, ...] = ()
+    gateways: tuple[GatewayConfig, ...] = ()
     tape: TapeConfig
     users: tuple[UserConfig, ...] = ()
     recall_window: Duration = 86400.0

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from costage.model.errors import ConflictError
+from costage.model.errors import AccessDeniedError, ConflictError, PathNotFoundError, UsageError
 from costage.model.paths import is_within, normalize_path
 from costage.model.records import Capability, ClusterMap, Dataset, ExpiryNotice, FileLocation, OpenWriters
 from costage.protocol.batches import check_batch_length
@@ -12,7 +12,7 @@ from costage.protocol.locks import LockReply, PathLock
 from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, Request
 
 MAX_LOCATE_PATH_COUNT = 4096
-MAX_LISTING_ENTRY_COUNT = 10_000
+MAX_LISTING_ENTRY_COUNT = MAX_STAT_PATH_COUNT = 10_000
 MAX_LISTED_LEVEL_COUNT = 16
 MAX_LEASE_COUNT = 16_384
 LEASE_RENEWAL_INTERVAL = 2.0
@@ -87,6 +87,28 @@ class StatPath(Request[Entry], frozen=True):
     path: str
     is_locality_only: bool = False
     """Return only where the file is stored, which the scope `storage.poll` permits."""
+
+
+STAT_ERRORS = AccessDeniedError, PathNotFoundError, UsageError
+
+
+class StatResult(msgspec.Struct, frozen=True, array_like=True):
+    entry: Entry | None
+    error_index: int = 0
+    """In `STAT_ERRORS`."""
+    message: str = ""
+
+    def get_entry(self) -> Entry:
+        if self.entry is None:
+            raise STAT_ERRORS[self.error_index](self.message)
+        return self.entry
+
+
+class StatPaths(Request[list[StatResult]], frozen=True):
+    """`StatPath` for many paths, each of which fails alone."""
+
+    paths: list[str]
+    is_locality_only: bool = False
 
 
 class Listing(msgspec.Struct, frozen=True):

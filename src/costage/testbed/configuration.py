@@ -16,6 +16,7 @@ from costage.model.config import (
     CONFIG_VERSION,
     ClusterConfig,
     EtcdConfig,
+    GatewayConfig,
     LinkConfig,
     MoverConfig,
     ProcessConfig,
@@ -154,7 +155,10 @@ def build_config(layout: DirectoryLayout, topology: Topology, tape: TapeConfig, 
         ),
         brokers=tuple(ProcessConfig(**fields) for fields in describe_role("broker", agent_sites[:3])),
         agents=tuple(ProcessConfig(**fields) for fields in describe_role("agent", agent_sites)),
-        gateways=tuple(ProcessConfig(**fields) for fields in describe_role("gateway", gateway_sites)),
+        gateways=tuple(
+            GatewayConfig(**fields, copy_sources=topology.copy_sources)
+            for fields in describe_role("gateway", gateway_sites)
+        ),
         servers=tuple(servers),
         movers=tuple(
             MoverConfig(

@@ -97,6 +97,8 @@ class Topology(Section, frozen=True):
     server_lost_timeout: Duration = 30.0
     upload_timeout: Duration = 3600.0
     grace_period: Duration = 10.0
+    copy_sources: tuple[str, ...] = ()
+    """Of each gateway."""
     config_overrides: dict[str, Any] = msgspec.field(default_factory=dict)
     """Further top-level keys of costage.toml, written as in that file."""
     hard_disk_roles: tuple[Literal["etcd", "broker", "agent", "mover"], ...] = ()

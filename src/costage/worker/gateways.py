@@ -91,7 +91,7 @@ class GatewayMonitor:
     def _list_task_gateways(self, worker_index: int, started_at: float, has_read: bool) -> list[ProcessConfig]:
         """`has_read` tells whether the task has read through the client library or the mount."""
         connections = self._connections
-        gateways = {
+        gateways: set[ProcessConfig] = {
             each for each in self._gateways if connections.connection_times.get((worker_index, each), 0) >= started_at
         }
         gateways.update(self._list_used_gateways())

@@ -18,6 +18,8 @@ from costage.model.paths import normalize_path
 CLIENT = web.RequestKey("client", Client)
 """Has the caller's own token, so the gateway can do nothing that the caller cannot."""
 IDENTITY = web.RequestKey("identity", Identity)
+HAS_FAILED = web.ResponseKey("has_failed", bool)
+"""The body reports a failure that followed a successful status."""
 
 _ResultT = TypeVar("_ResultT")
 

@@ -1,10 +1,8 @@
 """GET and HEAD."""
 
-import asyncio
 import contextvars
 import email.utils
 import secrets
-import time
 from collections.abc import Callable, Generator
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache, partial
@@ -16,6 +14,7 @@ from costage.access.entries import get_change_time
 from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
 from costage.access.gateway.digests import format_digest_headers
 from costage.access.gateway.index_page import send_index
+from costage.access.gateway.open_files import OpenFiles
 from costage.access.gateway.preconditions import check_preconditions, format_etag
 from costage.access.gateway.ranges import format_content_range, parse_ranges
 from costage.access.gateway.tls_transport import TlsTransport
@@ -26,14 +25,13 @@ from costage.client.session import current_caller_check
 from costage.model.errors import CostageError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import Buffer
-from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.protocol.user_api import Entry, LocateFiles
 
 CONTENT_TYPE = "application/octet-stream"
 _VECTOR_BATCH_SIZE = 4 * BLOCK_SIZE
 _SCAN_BATCH_SIZE = 2 * BLOCK_SIZE
 _MAX_INLINE_SIZE = 1 << 16
-"""A body up to this size is copied behind the headers, so that one system call sends both."""
+"""A body up to this size comes from a shared open file, and one system call sends it with the headers."""
 _RECALL_POLL_TIME = 5.0
 
 _Part = tuple[bytes, Range]
@@ -42,8 +40,7 @@ _Batch = list[Buffer]
 _Batches = Generator[_Batch, None, None]
 
 _format_date = lru_cache(1)(email.utils.formatdate)
-_archive_entries: dict[str, tuple[Entry, float]] = {}
-"""By path, with the expiry time."""
+_open_files = OpenFiles()
 
 
 def format_modification_time(entry: Entry) -> str:
@@ -58,7 +55,7 @@ async def handle_get(request: web.Request) -> web.StreamResponse:
 async def _send_path(request: web.Request) -> web.StreamResponse:
     client, path = request[CLIENT], get_path(request)
     while True:
-        entry = await _stat_path(request, path)
+        entry = await _open_files.stat_path(client, request[IDENTITY], path)
         if entry.is_directory:
             return await send_index(request, path)
         response = web.StreamResponse(headers=_describe_file(entry))
@@ -68,12 +65,15 @@ async def _send_path(request: web.Request) -> web.StreamResponse:
         # A job waits in the read instead, which counts the wait and records a refusal.
         if not entry.sites and client.session.job_id is None:
             await _wait_for_recall(client, path)
+        if (response.content_length or 0) <= _MAX_INLINE_SIZE:
+            ranges = [each for _, each in parts]
+            if (chunks := await _open_files.read_ranges(client, request[IDENTITY], entry, ranges)) is not None:
+                content = b"".join(header + chunk for (header, _), chunk in zip(parts, chunks, strict=True)) + trailer
+                return web.Response(status=response.status, headers=response.headers, body=content)
         # The headers wait for the first batch, so that an unreadable file gets an error status.
-        if (body := await run_query(partial(_open_body, client, entry, parts))) is not None:
+        elif (body := await run_query(partial(_open_body, client, entry, parts))) is not None:
             break
     first_batch, batches = body
-    if (response.content_length or 0) <= _MAX_INLINE_SIZE:
-        return web.Response(status=response.status, headers=response.headers, body=b"".join([*first_batch, trailer]))
     await response.prepare(request)
     if batches is None:
         for chunk in first_batch:
@@ -132,18 +132,6 @@ def _iterate_chunks(batch: _Batch | None, later_batches: _Batches) -> Generator[
                 batch = read_batch()
     finally:
         later_batches.close()
-
-
-async def _stat_path(request: web.Request, path: str) -> Entry:
-    """Reuse the entry of a cached archive file, since ROOT sends one request after another for the same file."""
-    now, (entry, expiry_time) = time.monotonic(), _archive_entries.get(path, (None, 0.0))
-    if entry and now < expiry_time and request[IDENTITY].can_stat(path):
-        return entry
-    entry = await run_query(lambda: request[CLIENT].stat(path))
-    if entry.is_on_tape and entry.sites:
-        _archive_entries[path] = entry, now + ARCHIVE_LOOKUP_LIFETIME
-        asyncio.get_running_loop().call_later(ARCHIVE_LOOKUP_LIFETIME, _archive_entries.pop, path, None)
-    return entry
 
 
 def _describe_file(entry: Entry) -> dict[str, str]:

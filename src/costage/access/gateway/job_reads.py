@@ -14,9 +14,9 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from costage.access.callers import MIN_CLIENT_TIMEOUT, NON_FAILURES
-from costage.access.gateway.context import CLIENT, IDENTITY, get_path, run_query
+from costage.access.gateway.context import CLIENT, HAS_FAILED, IDENTITY, get_path, run_query
 from costage.access.gateway.tls_transport import TlsTransport
-from costage.access.gateway.webdav import get_destination
+from costage.access.gateway.webdav import get_destination, is_pull
 from costage.client import queries
 from costage.client.reservation_monitor import get_monitor
 from costage.client.session import Session, decode_reservation_claim
@@ -248,7 +248,7 @@ class TaskRecorder:
 async def _track_change(request: web.Request, handler: Handler, recorder: TaskRecorder) -> web.StreamResponse:
     """An output is unsaved from its request's start until the task saves or removes it, or a condition fails."""
     path, is_resolved = request.rel_url.raw_path, False
-    has_destination = request.method in ("MOVE", "COPY")
+    has_destination = request.method in ("MOVE", "COPY") and not is_pull(request)
     path = request.headers.get("Destination", path).partition("?")[0] if has_destination else path
     try:
         path = get_destination(request) if has_destination else get_path(request)
@@ -260,9 +260,10 @@ async def _track_change(request: web.Request, handler: Handler, recorder: TaskRe
         recorder.mark_output(path)
         await recorder.report_use(None)
     try:
-        response, is_resolved = await handler(request), True
+        response = await handler(request)
+        is_resolved = not response.get(HAS_FAILED)
         return response
-    except (web.HTTPPreconditionFailed, errors.VersionConflictError, errors.PathNotFoundError):
+    except (web.HTTPPreconditionFailed, web.HTTPNotImplemented, errors.VersionConflictError, errors.PathNotFoundError):
         is_resolved = True
         raise
     finally:

@@ -17,13 +17,14 @@ from costage.access.gateway.downloads import handle_get
 from costage.access.gateway.job_reads import JobReads
 from costage.access.gateway.listener import create_listener, serve_connection
 from costage.access.gateway.processes import ProcessGroup
+from costage.access.gateway.pulls import Puller
 from costage.access.gateway.stage_requests import StageRequestStore
 from costage.access.gateway.uploads import handle_put
 from costage.access.gateway.users import MAX_USER_REQUEST_COUNT, Users
 from costage.access.xroot.connection import XrootConnection
 from costage.client.reservation_monitor import ReservationMonitor
 from costage.model import errors
-from costage.model.config import ProcessConfig, load_config
+from costage.model.config import GatewayConfig, load_config
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.rpc_server import IDLE_CONNECTION_TIMEOUT, get_http_status
 from costage.protocol.tls_socket import create_bulk_server_context
@@ -66,23 +67,26 @@ async def _expire_requests(store: StageRequestStore) -> None:
         await asyncio.sleep(_EXPIRY_INTERVAL)
 
 
-def _create_runner(gateway: ProcessConfig, users: Users, store: StageRequestStore) -> web.AppRunner:
+def _create_runner(gateway: GatewayConfig, users: Users, store: StageRequestStore, puller: Puller) -> web.AppRunner:
+    async def handle_copy(request: web.Request) -> web.StreamResponse:
+        return await (puller.handle_copy if webdav.is_pull(request) else webdav.handle_move_or_copy)(request)
+
     file_handlers: dict[str, Handler] = {
         "GET": handle_get,
+        "HEAD": handle_get,
         "PUT": partial(handle_put, Path(gateway.data_directory)),
         "OPTIONS": webdav.handle_options,
         "PROPFIND": webdav.handle_propfind,
         "MKCOL": webdav.handle_mkcol,
         "DELETE": webdav.handle_delete,
         "MOVE": webdav.handle_move_or_copy,
-        "COPY": webdav.handle_move_or_copy,
+        "COPY": handle_copy,
     }
     middlewares = [_report_errors, users.authenticate_request, users.job_reads.track_request, users.admit_request]
     application = web.Application(middlewares=middlewares, client_max_size=tape_api.MAX_BODY_SIZE)
     application.add_routes(tape_api.TapeApi(gateway.site, store).routes)
     for method, handler in file_handlers.items():
         application.router.add_route(method, "/{path:.*}", require_waiting_client(handler))
-    application.router.add_head("/{path:.*}", require_waiting_client(handle_get))
     return web.AppRunner(
         application,
         access_log=None,
@@ -121,5 +125,5 @@ async def run_service(config_path: Path, name: str) -> None:
         group.handle_call = job_reads.handle_call
         users = Users(config_path, gateway.site, verifier, job_reads)
         create_xroot_protocol = partial(XrootConnection, gateway.address, users.authenticate_connection)
-        runner = _create_runner(gateway, users, store)
+        runner = _create_runner(gateway, users, store, Puller(gateway, config.security_directory))
         await group.run_processes(listener, serve_connections)

@@ -23,7 +23,7 @@ from costage.model.errors import (
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
 from costage.model.paths import normalize_path
-from costage.protocol.user_api import Entry, StatPath
+from costage.protocol.user_api import StatPaths, StatResult
 
 RETENTION_TIME = 7 * 86400.0
 """How long a request is kept after its last poll."""
@@ -32,8 +32,8 @@ _TRANSIENT_REASON_CODES = ("input_removed", "start_deadline")
 """After such a failure, a new job can stage the files that still exist."""
 
 
-def fetch_locality(client: Client, path: str) -> Entry:
-    return client.session.call(StatPath(path, is_locality_only=True))
+def stat_paths(client: Client, paths: list[str], *, is_locality_only: bool = False) -> dict[str, StatResult]:
+    return dict(zip(paths, client.session.call(StatPaths(paths, is_locality_only)) if paths else [], strict=True))
 
 
 class StageRequestFile(msgspec.Struct, omit_defaults=True, rename="camel"):
@@ -89,10 +89,10 @@ class StageRequest(msgspec.Struct):
 
     def _fail_refused_files(self, client: Client) -> None:
         """Fail the files that have been removed, and those that are too large by themselves."""
-        sizes = {}
+        sizes, results = {}, stat_paths(client, [file.path for file in self.list_pending_files()])
         for file in self.list_pending_files():
             try:
-                sizes[file.path] = client.stat(file.path).size
+                sizes[file.path] = results[file.path].get_entry().size
             except PathNotFoundError as error:
                 file.finish_staging("FAILED", str(error))
         for file in sorted(self.list_pending_files(), key=lambda file: -sizes[file.path]):
@@ -119,10 +119,12 @@ class StageRequest(msgspec.Struct):
             return
         status = client.get_job(self.job_id).last_status
         job_paths = set(self.job_paths or (file.path for file in self.files))
+        staged_paths = job_paths if status.state is JobState.COMPLETED else set()
+        other_paths = [file.path for file in self.list_pending_files() if file.path not in staged_paths]
+        results = stat_paths(client, other_paths, is_locality_only=True)
         for file in self.list_pending_files():
             try:
-                is_staged = file.path in job_paths and status.state is JobState.COMPLETED
-                is_staged = is_staged or bool(fetch_locality(client, file.path).sites)
+                is_staged = file.path in staged_paths or bool(results[file.path].get_entry().sites)
             except PathNotFoundError as error:
                 file.finish_staging("FAILED", str(error))
                 continue
@@ -148,11 +150,11 @@ class StageRequest(msgspec.Struct):
 
 
 def start_request(client: Client, identity: Identity, paths: list[str]) -> StageRequest:
-    files = [StageRequestFile(path, "SUBMITTED") for path in paths]
+    files, results = [StageRequestFile(path, "SUBMITTED") for path in paths], stat_paths(client, paths)
     for file in files:
         try:
             identity.require_stage(normalize_path(file.path))
-            if (entry := client.stat(file.path)).is_directory:
+            if (entry := results[file.path].get_entry()).is_directory:
                 file.finish_staging("FAILED", f"{file.path}: is a directory")
             elif not entry.is_on_tape:
                 file.finish_staging("COMPLETED")

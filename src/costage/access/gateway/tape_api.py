@@ -9,10 +9,10 @@ import msgspec
 from aiohttp import web
 
 from costage.access.gateway.context import CLIENT, IDENTITY, run_query
-from costage.access.gateway.stage_requests import StageRequest, StageRequestStore, fetch_locality, start_request
-from costage.client.client import Client
+from costage.access.gateway.stage_requests import StageRequest, StageRequestStore, start_request, stat_paths
 from costage.model.errors import AccessDeniedError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
+from costage.protocol.user_api import StatResult
 
 PREFIX = "/api/v1"
 MAX_PATH_COUNT = 10_000
@@ -64,9 +64,9 @@ def _build_response(value: object, **options: Any) -> web.Response:
     return web.json_response(body=msgspec.json.encode(value), **options)
 
 
-def _describe_locality(client: Client, path: str) -> dict[str, str]:
+def _describe_locality(path: str, result: StatResult) -> dict[str, str]:
     try:
-        entry = fetch_locality(client, normalize_path(path))
+        entry = result.get_entry()
     except (AccessDeniedError, PathNotFoundError, UsageError) as error:
         return {"path": path, "error": str(error)}
     if entry.is_directory:
@@ -137,4 +137,5 @@ class TapeApi:
     async def _describe_files(self, request: web.Request) -> web.Response:
         # For too many paths, the specification requires a partial reply instead of an error.
         paths = _normalize_paths((await _read_body(request, _ArchiveInfoBody)).paths[:MAX_PATH_COUNT])
-        return _build_response(await run_query(lambda: [_describe_locality(request[CLIENT], path) for path in paths]))
+        results = await run_query(lambda: stat_paths(request[CLIENT], paths, is_locality_only=True))
+        return _build_response([_describe_locality(*item) for item in results.items()])

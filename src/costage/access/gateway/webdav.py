@@ -90,6 +90,10 @@ async def handle_delete(request: web.Request) -> web.Response:
             return web.Response(status=204)
 
 
+def is_pull(request: web.Request) -> bool:
+    return request.method == "COPY" and "Source" in request.headers
+
+
 def get_destination(request: web.Request) -> str:
     reject_fragment(request.headers.get("Destination", ""))
     try:
@@ -98,7 +102,7 @@ def get_destination(request: web.Request) -> str:
     except ValueError as error:
         raise UsageError(f"invalid Destination or Host: {error}") from None
     if "Source" in request.headers or not is_local:
-        raise web.HTTPNotImplemented(text="third-party copies are not supported: stream the file through the client\n")
+        raise web.HTTPNotImplemented(text="the gateway pushes to no other server: pull the file, or stream it\n")
     return decode_path(url.raw_path)
 
 
