@@ -102,9 +102,10 @@ class RecallGate:
         return WaitReason(WaitCause.TAPE, f"needs {format_size(size)} from tape; {text}")
 
     def describe_staging(self, now: float, proposal: Proposal, is_missing: Booleans) -> WaitReason:
-        sizes, total_size = proposal.job_input.sizes, proposal.job.total_size
-        text = f"staging: {format_size(total_size - sizes[is_missing].sum())} of {format_size(total_size)} ready"
-        if size := sizes[is_missing & ~self._index.find_stored_files(proposal.job_input.file_ids)].sum():
+        sizes, later_size = proposal.job_input.sizes, proposal.job_input.later_recall_size
+        ready_size = (total_size := proposal.job.total_size) - later_size - sizes[is_missing].sum()
+        text = f"staging: {format_size(ready_size)} of {format_size(total_size)} ready"
+        if size := later_size + sizes[is_missing & ~self._index.find_stored_files(proposal.job_input.file_ids)].sum():
             drives = f"{len(self._tape.get_drives(now))} of {len(self._context.config.movers)}"
             text += f", {format_size(size)} still on tape ({drives} drives working)"
             text += "".join(f"; {describe_slow_disk(name)}" for name in self._context.slow_movers)

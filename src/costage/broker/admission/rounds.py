@@ -20,7 +20,7 @@ from costage.broker.admission.timeline import get_start_duration
 from costage.broker.cache.replica_index import Booleans
 from costage.broker.cache.waiting_files import WaitingFiles
 from costage.broker.context import SILENCE_TIMEOUT
-from costage.broker.jobs.bookings import Booking, Proposal, SourceUse
+from costage.broker.jobs.bookings import PLANNED_FILE_COUNT, Booking, Proposal, SourceUse
 from costage.broker.jobs.inputs import JobInput
 from costage.broker.jobs.isolation import isolate_job
 from costage.broker.jobs.reasons import Assessment, Reason, WaitCause, WaitReason, describe_silence
@@ -42,8 +42,12 @@ _CHANGE_COST = 0.08
 _START_WAITS = (WaitCause.SLOTS, WaitCause.BANDWIDTH, WaitCause.DISK_TIME, WaitCause.SCAN_RATE, WaitCause.LINK)
 
 
+def _count_planned_files(job: Job) -> int:
+    return min(len(job.file_ids), PLANNED_FILE_COUNT) if job.spec.files_per_task else len(job.file_ids)
+
+
 def _estimate_work(job: Job) -> float:
-    return 0.4 + len(job.file_ids) / 2000
+    return 0.4 + _count_planned_files(job) / 2000
 
 
 class PlanningRound:
@@ -124,7 +128,7 @@ class PlanningRound:
             self._planned_ids.add(job_id)
             cost, version = 1 if job_id in self._table.inputs else _LOADING_COST, self._index.version
             with self._isolate_job(job_id):
-                self._plan_job(self._table.inputs.get_input(job_id), self._urgencies.get(job_id, 0))
+                self._plan_job(self._table.get_planned_input(job_id), self._urgencies.get(job_id, 0))
             job = self._context.state.jobs[job_id]
             yield cost * _estimate_work(job) + _CHANGE_COST * (self._index.version - version)
 
@@ -201,7 +205,7 @@ class PlanningRound:
                 cost = 0.1 if job_id in self._table.inputs else _LOADING_COST
                 job, booking = self._context.state.jobs[job_id], self._table.bookings.get(job_id)
                 with self._isolate_job(job_id):
-                    job_input = self._table.inputs.get_input(job_id)
+                    job_input = self._table.get_planned_input(job_id)
                     sites = [booking.plan.site] if booking else self._feasibility.list_sites(job.site)
                     queue[job_id] = (
                         job_input.file_ids[
@@ -209,7 +213,7 @@ class PlanningRound:
                         ],
                         self._index.build_mask(sites),
                     )
-                file_count, max_size = file_count + len(job.file_ids), max(max_size, job.total_size)
+                file_count, max_size = file_count + _count_planned_files(job), max(max_size, job.total_size)
                 yield cost * _estimate_work(job)
         self._urgencies = {job_id: len(queue) - position for position, job_id in enumerate(queue)}
         self._space.cache.order.set_queue(list(queue.values()), max_size)
@@ -244,8 +248,9 @@ class PlanningRound:
             reason,
             None if is_running or start == math.inf else start,
             {source: use.size for source, use in proposal.uses.items()},
-            staged_size=int(job_input.sizes[~is_missing].sum()),
-            recall_size=int(job_input.sizes[is_needed & ~index.find_stored_files(job_input.file_ids)].sum()),
+            staged_size=job.total_size - job_input.later_recall_size - int(job_input.sizes[is_missing].sum()),
+            recall_size=job_input.later_recall_size
+            + int(job_input.sizes[is_needed & ~index.find_stored_files(job_input.file_ids)].sum()),
             site=proposal.site,
         )
 

@@ -22,6 +22,9 @@ NARROWING_TIME = 60.0
 """A job regains its full width this long after its last starved task."""
 _PEAK_TOLERANCE = 2
 """By this many readers, an even mix of sources varies among consecutive tasks."""
+PLANNED_FILE_COUNT = 10_000
+"""Of a job with tasks, rounds plan about this many files, and further ones once half of them are read."""
+_MIN_PLANNED_TASKS_PER_WORKER = 8
 
 
 class SourceUse(NamedTuple):
@@ -149,6 +152,50 @@ class BookingTable:
         self._unpinned_ids: list[Integers] = []
         self.source_waits: WeakKeyDictionary[JobInput, tuple[float, float]] = WeakKeyDictionary()
         """For how long a job has waited for the disks or the fills of its sources, and when that was last added up."""
+        self._planned_inputs: WeakKeyDictionary[JobInput, JobInput] = WeakKeyDictionary()
+        """By the whole input."""
+
+    def get_planned_input(self, job_id: int) -> JobInput:
+        """Return the job's input, or that of its next tasks. The job's booking follows a change of these tasks."""
+        whole = self.inputs.get_input(job_id)
+        job, booking = whole.job, self.bookings.get(job_id)
+        files_per_task = job.spec.files_per_task or whole.primary_count
+        task_count = max(PLANNED_FILE_COUNT // max(files_per_task, 1), _MIN_PLANNED_TASKS_PER_WORKER * job.worker_count)
+        if job.has_empty_input or whole.removed_count or whole.primary_count <= task_count * files_per_task:
+            return whole
+        old = booking.proposal.job_input if booking else self._planned_inputs.get(whole)
+        if old and old.whole_indexes is not None:
+            needed_count = np.count_nonzero(old.sum_by_task(self.find_needed_files(old)))
+            if old.is_last or 2 * needed_count >= task_count:
+                return old
+        part = self._planned_inputs[whole] = self._select_next_tasks(whole, old, task_count)
+        if booking:
+            sources = np.zeros(len(whole.sizes), self._index.mask_type)
+            sources[booking.proposal.job_input.whole_indexes] = booking.proposal.sources
+            self._unpinned_ids.append(booking.proposal.job_input.file_ids)
+            booking.proposal = build_proposal(self._index, part, booking.plan.site, sources[part.whole_indexes])
+        return part
+
+    def _select_next_tasks(self, whole: JobInput, old: JobInput | None, task_count: int) -> JobInput:
+        """Keep the tasks of `old`, of the grant and of recalls. Add cached ones, then those of a cartridge a drive."""
+        job, is_needed = whole.job, self.find_needed_files(whole)
+        is_open = whole.sum_by_task(is_needed) > 0
+        is_unread = whole.sum_by_task(self.find_unread_files(whole) | self.find_starved_files(whole)) > 0
+        grant = self._context.state.task_grants.get(job.job_id)
+        is_kept = _unpack_tasks(job, grant.ready_tasks if grant else b"")[: len(is_open)] | ~is_open
+        is_kept |= whole.sum_by_task(self._index.is_recalling[whole.file_ids]) > 0
+        is_selected = is_unread & (is_kept | old.has_task if old else is_kept)
+        is_on_tape = ~self._index.find_stored_files(whole.file_ids)
+        tasks = np.flatnonzero(is_open & ~is_selected)
+        first_indexes = whole.task_indexes.searchsorted(tasks)
+        cartridge_groups = whole.cartridge_indexes[first_indexes] // max(len(self._context.config.movers), 1)
+        order = np.lexsort(
+            (whole.positions[first_indexes], cartridge_groups, whole.sum_by_task(~is_on_tape)[tasks] == 0)
+        )
+        is_selected[tasks[order[: max(task_count - int((is_selected & is_open).sum()), 0)]]] = True
+        part, is_later = whole.select_tasks(is_selected), is_needed & ~whole.expand_tasks(is_selected)
+        part.is_last, part.later_recall_size = not is_later.any(), int(whole.sizes[is_later & is_on_tape].sum())
+        return part
 
     def load_plans(self, isolate_job: Callable[[int], AbstractContextManager[None]]) -> None:
         """Load the plans of the previous leader. Must succeed before any eviction, since it restores the pins."""
@@ -160,7 +207,7 @@ class BookingTable:
                         self._load_plan(plan)
 
     def _load_plan(self, plan: JobPlan) -> None:
-        state, job_input, site_bits = self._context.state, self.inputs.get_input(plan.job_id), self._index.site_bits
+        state, job_input, site_bits = self._context.state, self.get_planned_input(plan.job_id), self._index.site_bits
         sources = np.full(len(job_input.file_ids), site_bits[plan.site], self._index.mask_type)
         if plan.remote_sources:
             sources[:] = [site_bits[plan.remote_sources.get(each, plan.site)] for each in job_input.file_ids.tolist()]
@@ -180,7 +227,7 @@ class BookingTable:
     def find_needed_files(self, job_input: JobInput) -> Booleans:
         """Return the unread files, without those of the tasks that lack a file whose recall has failed."""
         is_unread, failures = self.find_unread_files(job_input), self._context.state.file_failures
-        if not (failures and job_input.job.spec.files_per_task) or len(is_unread) < len(job_input.job.file_ids):
+        if not (failures and job_input.job.spec.files_per_task) or job_input.removed_count:
             return is_unread
         has_failed = np.isin(job_input.file_ids, list(failures)) & (self._index.sealed[job_input.file_ids] == 0)
         is_runnable = job_input.find_covered_tasks(~has_failed) & (job_input.sum_by_task(is_unread) > 0)

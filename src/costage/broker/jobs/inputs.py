@@ -23,6 +23,13 @@ _MAX_UNEVEN_FILE_COUNT = 10
 class JobInput:
     """One attempt of a job. All arrays are in the order of `Job.file_ids`."""
 
+    whole_indexes: Integers | None = None
+    """Set if this has only some tasks: the index of each file in the whole input."""
+    is_last = True
+    """Whether no other task remains to run."""
+    later_recall_size = 0
+    """What the other tasks had on tape when these were selected."""
+
     def __init__(self, job: Job, files: FileColumns, process_indexes: Sequence[int] | None = None) -> None:
         self.job = job
         self.file_ids: Integers = files.rows["file_id"].copy()
@@ -31,6 +38,7 @@ class JobInput:
         self.positions: Integers = files.rows["position"].copy()
         self.cartridge_indexes: Integers = files.rows["cartridge"].copy()
         self.primary_count = min(job.primary_count, len(self.sizes))
+        self.removed_count = len(job.file_ids) - len(self.sizes)
         self.cartridges = list(filter(None, files.cartridges))
         if len(self.cartridges) < len(files.cartridges):
             indexes: dict[str, int] = {}
@@ -43,6 +51,21 @@ class JobInput:
         if process_indexes is not None:
             self._active_thread_counts *= np.isin(np.arange(len(self._thread_counts)), process_indexes)
         self.worker_count = 0 if job.spec.kind is JobKind.STAGE else int(self._active_thread_counts.sum())
+
+    def select_tasks(self, is_selected: Booleans) -> "JobInput":
+        """Return the input of only these tasks, whose indexes stay the same."""
+        part, indexes = JobInput.__new__(JobInput), np.flatnonzero(self.expand_tasks(is_selected))
+        vars(part).update((name, value) for name, value in vars(self).items() if not hasattr(JobInput, name))
+        for name in ("file_ids", "sizes", "content_ids", "positions", "cartridge_indexes"):
+            setattr(part, name, getattr(self, name)[indexes])
+        part.whole_indexes, part.primary_count = indexes, int(indexes.searchsorted(self.primary_count))
+        part.task_indexes = self.task_indexes[indexes[: part.primary_count]]
+        part.has_task = is_selected[: count_tasks(self.job)]
+        return part
+
+    @cached_property
+    def has_task(self) -> Booleans:
+        return np.ones(count_tasks(self.job), np.bool_)
 
     @cached_property
     def process_indexes(self) -> Integers:
@@ -113,7 +136,7 @@ class JobInput:
     def find_covered_tasks(self, selection: Booleans) -> Booleans:
         """Return which tasks need only selected files."""
         is_covered: Booleans = (self.sum_by_task(~selection) == 0) & selection[self.primary_count :].all()
-        return is_covered
+        return is_covered & self.has_task
 
     def count_readers(self, selection: Booleans) -> int:
         """Return how many workers may read the selected files, which are at least one, at the same time."""

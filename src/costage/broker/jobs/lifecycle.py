@@ -309,7 +309,7 @@ class JobLifecycle:
 
     def find_input_failure(self, now: float, job_input: JobInput) -> Reason | None:
         """Return why the job's input can never be staged, once the tasks that lack no file have run."""
-        if missing_count := len(job_input.job.file_ids) - len(job_input.file_ids):
+        if missing_count := job_input.removed_count:
             return Reason("input_removed", f"{missing_count} of its input files were removed or overwritten")
         failures = (
             failure.message
