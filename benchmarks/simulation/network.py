@@ -6,10 +6,12 @@ from bisect import insort
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from typing import TypeVar
 
 from costage.model.config import ClusterConfig
 
 LinkKey = tuple[str, str]
+KeyT = TypeVar("KeyT")
 _MIN_UNRESERVED_FRACTION = 0.05
 PARITY_FACTOR = 1.25
 
@@ -31,6 +33,15 @@ def _sum_sizes(queue: deque[Transfer], max_size: float) -> float:
         if size >= max_size:
             return max_size
     return size
+
+
+def _divide_budget(demands: Mapping[KeyT, tuple[float, int]], budget: float) -> dict[KeyT, float]:
+    """Return the max-min fair shares of `demands`, each of which is a size and a weight."""
+    total_weight, shares = sum(weight for _, weight in demands.values()), {}
+    for key, (size, weight) in sorted(demands.items(), key=lambda item: item[1][0] / item[1][1]):
+        shares[key] = min(size, budget * weight / total_weight)
+        budget, total_weight = budget - shares[key], total_weight - weight
+    return shares
 
 
 class NetworkModel:
@@ -79,28 +90,23 @@ class NetworkModel:
 
     def _write_to_site(self, site: str, duration: float, budgets: dict[LinkKey, float], disk_budget: float) -> None:
         """Like a block server, give each mover, each job's outputs and all fills equal turns at the disks."""
-        flows: list[tuple[float, int, LinkKey | None]] = []
-        fill_size = 0.0
+        write_demands: dict[LinkKey | None, tuple[float, int]] = {}
+        fill_demands = {}
         for link, budget in budgets.items():
             size = _sum_sizes(queue := self.writes[link], budget)
-            fill_size += _sum_sizes(self.fills[link], budget - size)
+            fill_demands[link] = _sum_sizes(self.fills[link], budget - size), 1
             if queue:
-                owner_count = len({transfer.owner for transfer in queue})
-                flows.append((size * queue[0].disk_factor, owner_count, link))
-        fill_budget = self.fill_rates[site] * duration
-        flows.append((min(fill_size, fill_budget) * PARITY_FACTOR, 1, None))
-        turn_count, shares = sum(count for _, count, _ in flows), {}
-        for demand, count, key in sorted(flows, key=lambda flow: flow[0] / flow[1]):
-            shares[key] = min(demand, disk_budget * count / turn_count)
-            disk_budget, turn_count = disk_budget - shares[key], turn_count - count
-        fill_budget = min(fill_budget, (shares[None] + disk_budget) / PARITY_FACTOR + 1)
+                write_demands[link] = size * queue[0].disk_factor, len({transfer.owner for transfer in queue})
+        fill_size = min(sum(size for size, _ in fill_demands.values()), self.fill_rates[site] * duration)
+        shares = _divide_budget(write_demands | {None: (fill_size * PARITY_FACTOR, 1)}, disk_budget)
+        fill_shares = _divide_budget(fill_demands, shares[None] / PARITY_FACTOR)
         for link, budget in budgets.items():
+            # A further byte makes up for rounding.
             if queue := self.writes[link]:
                 self.write_rates[site] += shares[link] / duration
                 budget -= self._send_bytes(link, queue, shares[link] / queue[0].disk_factor + 1)
-            is_link_bound = budget <= fill_budget
-            fill_budget -= self._send_bytes(link, self.fills[link], max(min(budget, fill_budget), 0))
-            if self.fills[link] and is_link_bound:  # Only block servers observe a link's rate.
+            budget -= self._send_bytes(link, self.fills[link], fill_shares[link] + 1)
+            if self.fills[link] and budget <= 0:  # Only block servers observe a link's rate.
                 self.saturated_links.add(link)
 
     def advance(self, duration: float, read_rates: Mapping[LinkKey, float], spare_rates: Mapping[str, float]) -> None:
