@@ -129,6 +129,34 @@ def test_scan_leaves_a_slow_disk_that_has_dropped_its_loaded_run(runs):
     scan_blocks(simulator, [(number, runs) for number in range(8)], slow_down_disk)
 
 
+def list_route_servers(read, number):
+    return {source.server_name for source in read.plan.routes[number].sources}
+
+
+@pytest.mark.parametrize("slow_rate", [20e6, 1e3])
+def test_brief_stall_moves_no_read_to_a_slow_or_failed_disk(slow_rate):
+    simulator = ReadSimulator({"east": 10})
+    slow_servers = [simulator.get_server(get_parity_number(0, index)) for index in range(2)]
+    for server in slow_servers:
+        server.rate = slow_rate
+        simulator.planner.handle_rate_report(0.0, server, slow_rate)
+    simulator.get_server(3).idle_at = 0.1
+    assert simulator.read_parts([PAGES]) < 0.11 and simulator.read_parts([PAGES]) < 0.01
+    assert not any(server.sent_bytes for server in slow_servers)
+
+
+@pytest.mark.parametrize(("stall_time", "has_moved"), [(0.1, False), (2.0, True)])
+def test_later_loads_leave_a_silent_server_only_once_its_stall_is_long(stall_time, has_moved):
+    simulator = ReadSimulator({"east": 10})
+    read, server = simulator.create_read()[0], simulator.get_server(3)
+    simulator.planner.load_blocks(0.0, read, dict.fromkeys(range(8), 2.0))
+    simulator.run_until(lambda: False, timeout=0.01)
+    server.idle_at = stall_time
+    assert simulator.read_parts([PAGES]) < 0.1
+    simulator.run_until(lambda: False, timeout=0.3)
+    assert (server.name not in list_route_servers(read, 3)) == has_moved
+
+
 def test_reports_of_a_general_slowdown_move_no_further_loads():
     simulator = ReadSimulator({"east": 10})
     read, moved_counts = simulator.create_read()[0], []

@@ -5,6 +5,8 @@ import functools
 import pytest
 from msgspec.structs import replace
 
+from costage.blockserver.copier import Copier
+from costage.blockserver.fetch_plan import FetchPlan
 from costage.model.errors import CostageError
 from costage.model.striping.geometry import BLOCK_SIZE, Layout
 from costage.model.striping.health import DECODING_DISTANCE, build_holding, is_recoverable
@@ -13,7 +15,7 @@ from costage.protocol.block_admin import MAX_UNDIVIDED_COPY_SIZE, CopyFile, Copy
 from costage.transfer.connection import PieceWrite
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile
-from costage.transfer.write.writer import ReplicaWriter
+from costage.transfer.write.writer import ReplicaWriter, cancel_tasks
 from tests.block_servers import BlockServers, create_block, flip_byte, start_paused_proxy
 
 CONTENT_ID, SIZE = 78, MAX_UNDIVIDED_COPY_SIZE + 3 * BLOCK_SIZE + 5
@@ -120,6 +122,30 @@ async def test_servers_share_the_encoding_for_another_stripe_width(cluster):
     destination = replace(DESTINATION, layout=build_rotating_layout("west", 2))
     await copy_file(cluster, destination=destination, max_part_count=3)
     assert len(cluster.writing_capabilities) == 3
+    await check_pieces(cluster, destination)
+
+
+async def test_part_leaves_a_server_that_encodes_another_copy(cluster, monkeypatch):
+    def list_servers(plan):
+        return [plan._servers[f"west-{index}"] for index in range(4)]
+
+    async def encode_blocks(copier, request, *arguments):
+        copiers.append(copier)
+        if not request.stripe_range:
+            await asyncio.Event().wait()
+        return await real_encode_blocks(copier, request, *arguments)
+
+    copiers, real_encode_blocks = [], Copier._encode_blocks
+    monkeypatch.setattr(Copier, "_encode_blocks", encode_blocks)
+    monkeypatch.setattr(FetchPlan, "list_servers", list_servers)
+    destination = replace(DESTINATION, layout=build_rotating_layout("west", 2))
+    blocked_copy = asyncio.create_task(copy_file(cluster, destination=destination))
+    async with asyncio.timeout(30):
+        while not copiers:
+            await asyncio.sleep(0.01)
+    await copy_file(cluster, destination=destination, max_part_count=2)
+    await cancel_tasks([blocked_copy])
+    assert len(copiers) == len(set(copiers)) == 3
     await check_pieces(cluster, destination)
 
 

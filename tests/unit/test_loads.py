@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 import errno
 import os
+import threading
 
 import pytest
 
 from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
+from costage.blockserver.disk.store import PieceStore
+from costage.blockserver.network.session import ConnectionHandler
 from costage.model.errors import AccessDeniedError, IntegrityError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, Layout, get_parity_number
 from costage.model.striping.tags import TAG_SIZE
@@ -20,6 +23,8 @@ from costage.protocol.block import (
     encode_block_numbers,
 )
 from costage.testbed.hard_disk import HardDisk, find_hard_disk_obstacle
+from costage.transfer.read.reader import BlockReader
+from costage.transfer.read.sources import SourceFile, SourceReplica
 from tests.block_servers import BlockServers, create_block, read_block, read_pages, write_piece
 
 KEY = PieceKey(7, 1)
@@ -90,6 +95,32 @@ async def test_loaded_run_outlasts_a_repair_that_adds_blocks_to_its_piece(connec
     assert disk_reads == [("read_run", 16)]
     await load_blocks(connection, [30])
     assert await read_block(connection, KEY, 30) == added_block
+
+
+async def test_repair_of_many_blocks_is_added_run_by_run_in_scheduled_operations(connection, monkeypatch):
+    def record_merge(store, source, piece, numbers):
+        merges.append((threading.current_thread().name, len(numbers)))
+        merge_blocks(store, source, piece, numbers)
+
+    merges, merge_blocks = [], PieceStore._merge_blocks
+    monkeypatch.setattr(PieceStore, "_merge_blocks", record_merge)
+    await write_piece(connection, KEY, added_blocks := [create_block(KEY, number) for number in range(30, 50)])
+    assert [merge for merge in merges if merge[1]] == [("disk-operation", 16), ("disk-operation", 4)]
+    for block in BLOCKS + added_blocks:
+        assert await read_block(connection, KEY, block.number, len(block.data)) == block
+
+
+async def test_load_of_a_copy_is_due_although_its_blocks_count_as_late_only_after_their_slack(cluster, monkeypatch):
+    def record_slack(session, request, *arguments, **options):
+        slacks.append(request.slack)
+        queue_read(session, request, *arguments, **options)
+
+    slacks, queue_read = [], ConnectionHandler._queue_read
+    monkeypatch.setattr(ConnectionHandler, "_queue_read", record_slack)
+    replicas = [SourceReplica(KEY.generation, Layout(1, "east", 1, 0, (("a",),)))]
+    file = SourceFile(KEY.content_id, sum(len(block.data) for block in BLOCKS), b"", replicas, cluster.servers)
+    assert [block async for block in BlockReader(cluster.pool).iterate_blocks(file, range(20), slack=10)] == BLOCKS
+    assert len(slacks) > len(BLOCKS) and max(slacks) < 1
 
 
 async def test_clients_share_a_load_also_of_a_piece_that_is_not_open(cluster, disk_reads):

@@ -48,6 +48,31 @@ def read_listed_blocks(store):
     return [store.open_piece(KEY).read_block(number) for number in info.block_numbers] if info else []
 
 
+def test_merged_run_is_listed_and_its_commit_still_fails_after_a_deletion(store):
+    write_blocks(store, BLOCKS[:1])
+    write = PendingWrite(KEY)
+    for block in BLOCKS[1:]:
+        store.write_block(write, block)
+    store.merge_run(write, 3, [1])
+    assert store.describe_piece(KEY).block_numbers == [0, 1]
+    store.delete_pieces([KEY])
+    with pytest.raises(PieceDeletedError):
+        store.merge_run(write, 3, [2])
+    check_accounting(store)
+
+
+def test_commit_adds_a_merged_block_again_that_the_piece_has_lost_since(store):
+    write_blocks(store, BLOCKS[:1])
+    write = PendingWrite(KEY)
+    for block in BLOCKS[1:]:
+        store.write_block(write, block)
+    store.merge_run(write, 3, [1, 2])
+    store.delete_blocks(KEY, [1])
+    store.commit_write(write, 3, b"")
+    assert read_listed_blocks(store) == BLOCKS
+    check_accounting(store)
+
+
 def check_accounting(store):
     sizes = [path.stat().st_size for path in (store.directory / "pieces").iterdir()]
     assert (len(store.inventory), store.inventory.used_bytes) == (len(sizes), sum(sizes))

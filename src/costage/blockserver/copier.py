@@ -21,7 +21,7 @@ from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
 from costage.model.striping.health import DECODING_DISTANCE
 from costage.model.striping.tags import TaggedBlock
-from costage.protocol.block import PieceKey
+from costage.protocol.block import PieceKey, ServerBusyError
 from costage.protocol.block_admin import (
     MAX_UNDIVIDED_COPY_SIZE,
     CopyFile,
@@ -102,10 +102,13 @@ class Copier:
         self._start_bucket = TokenBucket(_START_RATE_FRACTION * server.rate, 0.0)
         self._fetcher = PieceFetcher(disk, server.rate)
         self._free_memory = min(max(disk.runs.slot_count * BLOCK_SIZE // 3, _MEMORY_PER_COPY), MEMORY_BUDGET)
+        self._encoding_count = 0
         self._admission_lock = asyncio.Lock()
         self._memory_released = asyncio.Event()
 
     async def copy_file(self, request: CopyFile) -> CopyResult:
+        if request.needs_idle_server and self._encoding_count:
+            raise ServerBusyError(f"{self._encoding_count} copies already pass through this server")
         pool, servers = self._readers[request.request_class].pool, {server.name: server for server in request.servers}
         missing_blocks, record = await _find_missing_blocks(pool, request, servers)
         if not record and (request.has_source_record or not request.size):
@@ -119,7 +122,11 @@ class Copier:
                 return CopyResult(sorted(missing_blocks))
             if not is_repair and request.max_part_count > 1 and plan.list_servers():
                 return await _copy_parts(pool, request, plan.list_servers())
-        return await self._encode_blocks(request, missing_blocks, is_repair)
+        self._encoding_count += 1
+        try:
+            return await self._encode_blocks(request, missing_blocks, is_repair)
+        finally:
+            self._encoding_count -= 1
 
     async def fetch_piece(self, request: FetchPiece) -> list[int]:
         return await self._fetcher.fetch_piece(self._readers[request.request_class].pool, request)
@@ -219,14 +226,23 @@ def _is_repair(request: CopyFile) -> bool:
 
 
 async def _copy_parts(pool: ConnectionPool, request: CopyFile, servers: list[CopyServer]) -> CopyResult:
-    """Have the first of `servers` each copy consecutive runs."""
+    """Have the first of `servers` each copy consecutive runs. The next ones replace those that are busy."""
     layout = request.destination.layout
     stripe_count = layout.count_stripes(request.size)
     run_starts = range(0, stripe_count, len(layout.get_run(request.size, 0)))
     part_count = min(request.max_part_count, len(run_starts), len(servers))
     starts = [run_starts[index * len(run_starts) // part_count] for index in range(part_count)]
+    spare_servers = servers[part_count : max(len(servers) * 3 // 4, part_count)]  # The slow ones are last.
+
+    async def copy_part(server: CopyServer, part: CopyFile) -> CopyResult:
+        while spare_servers:
+            with contextlib.suppress(ServerBusyError):
+                return await ServerAdmin(pool, server).copy_file(replace(part, needs_idle_server=True))
+            server = spare_servers.pop(0) if spare_servers else server
+        return await ServerAdmin(pool, server).copy_file(part)
+
     parts = [
-        asyncio.create_task(ServerAdmin(pool, server).copy_file(replace(request, stripe_range=stripe_range)))
+        asyncio.create_task(copy_part(server, replace(request, stripe_range=stripe_range)))
         for server, stripe_range in zip(servers, itertools.pairwise([*starts, stripe_count]), strict=False)
     ]
     try:

@@ -65,9 +65,7 @@ class PieceFetcher:
                 numbers.append(block.number)
             if numbers:
                 await disk.writeback.finish_write(write)
-                await _await_call(
-                    disk.run(disk.store.commit_write, write, len(numbers), request.record, account=account)
-                )
+                await _await_call(asyncio.create_task(disk.commit_write(write, len(numbers), request.record, account)))
             return numbers
         except BaseException:
             disk.writeback.discard_write(write)

@@ -189,6 +189,8 @@ class CopyFile(_Request, frozen=True):
     """The first and the end index of one such part."""
     needs_all_pieces: bool = False
     """Write only the blocks that the destination lacks, and wait for its slowest server."""
+    needs_idle_server: bool = False
+    """Fail with `ServerBusyError` if the copy would share the server's rate with another."""
 
 
 class SourceRun(msgspec.Struct, frozen=True):

@@ -57,7 +57,7 @@ class GroupCommitter:
                 is_stored = False  # The file alone may still fit.
             if is_stored:
                 return await disk.run(store.discard_write, write)
-        await disk.run(store.commit_write, write, block_count, record, account=account)
+        await disk.commit_write(write, block_count, record, account)
 
     async def _commit_group(self, group: list[SmallPiece]) -> set[PieceKey]:
         async with self._lock:

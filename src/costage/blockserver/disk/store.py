@@ -14,7 +14,7 @@ import threading
 import time
 import weakref
 from collections import OrderedDict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -71,6 +71,8 @@ class PendingWrite:
         self.error: CostageError | None = None
         self.run_error: Exception | None = None
         """Why slots from `defer_block` were not written. The next call fails the write."""
+        self.merged_numbers: set[int] = set()
+        """The blocks that `merge_run` has made durable in the existing piece."""
         self.is_deleted = False
         """Whether its piece has been deleted, so that its owner should discard it."""
 
@@ -187,28 +189,41 @@ class PieceStore:
     def commit_write(self, write: PendingWrite, block_count: int, record: bytes) -> None:
         """Return once the blocks of `write` and the piece's directory entry are durable."""
         with self._guard_write(write), self._lock_piece(write.key):
-            if block_count != write.block_count:
-                raise ProtocolError(f"commit of {block_count} blocks to {write.key}, but {write.block_count} arrived")
-            self._check_deletion(write)
-            incoming = self._open_incoming(write)
-            try:
-                piece = self._load_piece(write.key)
-            except BlockMissingError:
-                _check_page_count(write, incoming.blocks)
+            incoming, piece = self._check_commit(write, block_count)
+            if piece is None:
                 piece = self._publish_piece(write, incoming, record)
             else:
-                _check_page_count(write, incoming.blocks | piece.blocks)
                 if record and not piece.read_record() and piece.has_space_for(record):
                     piece.write_header(record)
-                self._merge_blocks(incoming, piece)
-                if (opened := self.get_open_piece(write.key)) and opened.blocks.items() <= piece.blocks.items():
-                    piece.serial_number = opened.serial_number  # The runs that scans have loaded stay valid.
+                merged_numbers = write.merged_numbers & piece.blocks.keys()
+                self._merge_blocks(incoming, piece, [each for each in incoming.blocks if each not in merged_numbers])
             self._update_piece(write.key, piece.get_size())
             sync_directory(self._pieces_directory)
             self._keep_open(piece)
         self.discard_write(write)
         if piece is not incoming:
             self._reclaim_quarantined_space(piece)
+
+    def merge_run(self, write: PendingWrite, block_count: int, numbers: list[int]) -> None:
+        """Do the part of `commit_write` that adds the blocks `numbers` to an existing piece."""
+        with self._guard_write(write), self._lock_piece(write.key):
+            incoming, piece = self._check_commit(write, block_count)
+            if piece is not None:
+                self._merge_blocks(incoming, piece, numbers)
+                write.merged_numbers.update(numbers)
+                self._update_piece(write.key, piece.get_size())
+                self._keep_open(piece)
+
+    def _check_commit(self, write: PendingWrite, block_count: int) -> tuple[PieceFile, PieceFile | None]:
+        """Return the file of `write`, and the piece if it exists."""
+        if block_count != write.block_count:
+            raise ProtocolError(f"commit of {block_count} blocks to {write.key}, but {write.block_count} arrived")
+        self._check_deletion(write)
+        incoming, piece = self._open_incoming(write), None
+        with contextlib.suppress(BlockMissingError):
+            piece = self._load_piece(write.key)
+        _check_page_count(write, incoming.blocks | (piece.blocks if piece else {}))
+        return incoming, piece
 
     def load_small_piece(self, write: PendingWrite, block_count: int, record: bytes) -> SmallPiece | None:
         """Return what `commit_write` would store as a new piece. None leaves the write, and any error, to it."""
@@ -571,16 +586,16 @@ class PieceStore:
             os.unlink(write.path)
             piece = PieceFile(write.path, write.key, create=True)
             piece.write_header(record)
-            self._merge_blocks(incoming, piece)
+            self._merge_blocks(incoming, piece, incoming.blocks)
         os.rename(write.path, self._get_piece_path(write.key))
         write.path = ""
         return piece
 
-    def _merge_blocks(self, source: PieceFile, piece: PieceFile) -> None:
-        """Append the blocks of `source` that `piece` does not hold intact."""
+    def _merge_blocks(self, source: PieceFile, piece: PieceFile, numbers: Iterable[int]) -> None:
+        """Append those blocks `numbers` of `source` that `piece` does not hold intact."""
         previous_state = dict(piece.blocks), piece.end_offset
         try:
-            for number in source.blocks:
+            for number in numbers:
                 if piece.read_block(number) is None:
                     block = source.read_block(number)
                     if block is None:
@@ -597,6 +612,8 @@ class PieceStore:
                 piece.write_index()
             self._update_piece(piece.key, piece.get_size())
             raise
+        if (opened := self.get_open_piece(piece.key)) and opened.blocks.items() <= piece.blocks.items():
+            piece.serial_number = opened.serial_number  # The runs that scans have loaded stay valid.
 
     def _load_piece(self, key: PieceKey) -> PieceFile:
         try:

@@ -13,7 +13,10 @@ from costage.protocol.block import SLOW_RATE_FRACTION
 
 _INITIAL_RATE = 200e6
 _DELAY_SMOOTHING = 0.2
-_SLOW_COST, _AVOIDED_SERVER_COST, _AVOIDED_SITE_COST, _SILENT_COST = 10.0, 20.0, 40.0, 100.0
+MAX_BRIEF_STALL = 0.25
+"""A server that lacks a core for less than this still answers sooner than a slow disk; see journal/brief-stalls.md."""
+_FAILED_RATE_FRACTION = 0.01
+_BRIEF_STALL_COST, _SLOW_COST, _AVOIDED_SERVER_COST, _AVOIDED_SITE_COST, _SILENT_COST = 3.5, 10.0, 20.0, 40.0, 100.0
 """They only rank the states, and exceed the costs of detours in `routes`."""
 
 
@@ -46,6 +49,8 @@ class ServerHealth:
     is_silent: bool = False
     """Whether a ping is unanswered although other servers of the site have answered theirs."""
     avoided_until: float = -math.inf
+    stall_time: float = 0.0
+    """The longest delay for which it is silent or avoided."""
     decoding_retry_at: float = -math.inf
     """Until then, the client fetches the operands that the server would have combined."""
     pinged_at: float = -math.inf
@@ -61,19 +66,30 @@ class ServerHealth:
         was_slow, self.rate = self.is_slow, service_rate or self.rate
         return self.is_slow != was_slow and not self.site.has_general_slowdown
 
-    def get_cost(self, now: float, is_loaded: bool = False) -> float:
-        """Return 0 for a healthy server. A slow disk does not matter for a block that `is_loaded` in memory."""
+    def record_stall(self, now: float, stall_time: float, avoidance_time: float) -> None:
+        is_continued = self.is_silent or now < self.avoided_until
+        self.stall_time = max(self.stall_time * is_continued, stall_time)
+        self.avoided_until = max(self.avoided_until, now + avoidance_time)
+
+    def get_cost(
+        self, now: float, is_loaded: bool = False, *, is_planned: bool = False, can_wait: bool = False
+    ) -> float:
+        """Return 0 for a healthy server. A slow disk does not matter for a block that `is_loaded` in memory.
+
+        A block that `is_planned` there leaves only during a brief stall, and not at all if it `can_wait`.
+        """
         if self.error is not None:
             return math.inf
-        is_slow = self.rate < SLOW_RATE_FRACTION * self.configured_rate and not is_loaded
-        if not (is_slow or self.is_silent or now < self.avoided_until or now < self.site.avoided_until):
-            return 0.0
-        return (
-            _SILENT_COST * self.is_silent
-            + _AVOIDED_SITE_COST * (now < self.site.avoided_until)
-            + _AVOIDED_SERVER_COST * (now < self.avoided_until)
-            + _SLOW_COST * is_slow
-        )
+        cost, is_slow = _AVOIDED_SITE_COST * (now < self.site.avoided_until), self.is_slow
+        if is_slow and not is_loaded:
+            cost += _SILENT_COST if self.rate < _FAILED_RATE_FRACTION * self.configured_rate else _SLOW_COST
+        if not (self.is_silent or now < self.avoided_until):
+            return cost
+        if is_slow or self.stall_time > MAX_BRIEF_STALL:
+            return cost + _SILENT_COST * self.is_silent + _AVOIDED_SERVER_COST * (now < self.avoided_until)
+        if is_planned and (can_wait or not self.is_silent):
+            return cost
+        return cost + _BRIEF_STALL_COST + self.is_silent
 
     def get_ping_delay(self, now: float) -> float:
         """Return what the latest ping has taken beyond the round trip."""

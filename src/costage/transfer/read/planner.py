@@ -173,7 +173,7 @@ class ReadPlanner:
             self._replan_parts(now, request.parts)
 
     def handle_tick(self, now: float) -> None:
-        has_changed = False
+        has_changed = self._stalls.review_brief_stalls(now)
         for request in self._requests:
             # Requests with much slack are reviewed a little early, so that they share this wake-up.
             if request.review_at <= now + max(request.needed_at - now, 0.0) / 8:
@@ -183,7 +183,8 @@ class ReadPlanner:
         elif self._retry_at <= now:
             self._retry_at = math.inf
             self._replan_parts(now, list(self._started_parts))
-        self.next_tick_at = min([self._retry_at, *(request.review_at for request in self._requests)])
+        review_times = [request.review_at for request in self._requests]
+        self.next_tick_at = min([self._retry_at, *review_times, *self._stalls.brief_stall_ends.values()])
 
     def describe_delay(self, file: SourceFile) -> str:
         """Return why the first pending part of `file` has not arrived."""

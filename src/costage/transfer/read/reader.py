@@ -79,11 +79,11 @@ class BlockReader:
     ) -> AsyncGenerator[TaggedBlock, None]:
         """Yield the data blocks with the ascending `block_numbers`, verified and with their original tags.
 
-        At most `window` blocks are requested ahead, each due after `slack` seconds, and servers load the run after
-        them. Raises UnavailableError if no data of the read arrives for `timeout` seconds.
+        At most `window` blocks are requested ahead, and servers load the run after them. They send each at once, but
+        it counts as late only after `slack` seconds. Raises UnavailableError if no data arrives for `timeout` seconds.
         """
         outcomes: asyncio.Queue[Part] = asyncio.Queue()
-        read = Read(file, outcomes.put_nowait)
+        read = Read(file, outcomes.put_nowait, deadline_shift=-slack)
         read.plan.is_dense = not block_numbers or block_numbers[-1] - block_numbers[0] < len(block_numbers)
         blocks: dict[int, TaggedBlock] = {}
         requested_count = loaded_count = last_load_index = 0
@@ -91,15 +91,15 @@ class BlockReader:
             for index, number in enumerate(block_numbers):
                 new_numbers = block_numbers[requested_count : index + window]
                 requested_count += len(new_numbers)
-                needed_at, loads = time.monotonic() + slack, []
+                now, loads = time.monotonic(), []
                 while last_load_index < requested_count and loaded_count < len(block_numbers) > 1:
                     last_load_index = loaded_count
                     loaded_count = bisect.bisect_left(block_numbers, file.get_run_end(block_numbers[loaded_count]))
                     indexes = range(last_load_index, loaded_count)
-                    loads.append({block_numbers[i]: needed_at + (i - index) * _COPY_BLOCK_TIME for i in indexes})
+                    loads.append({block_numbers[i]: now + (i - index) * _COPY_BLOCK_TIME for i in indexes})
                 # The other blocks of the stripe stay available as operands.
                 retained = range(number - MAX_DATA_COUNT + 1, block_numbers[requested_count - 1] + MAX_DATA_COUNT)
-                self.request_parts(read, retained, [((each, WHOLE_BLOCK), needed_at) for each in new_numbers], loads)
+                self.request_parts(read, retained, [((each, WHOLE_BLOCK), now + slack) for each in new_numbers], loads)
                 while number not in blocks:
                     part = await wait_while_receiving(outcomes.get, lambda: self._list_connections(read), timeout)
                     blocks[part.block_number] = TaggedBlock(part.block_number, part.data, part.tags)

@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterator, Mapping
 
 from costage.transfer.connection import ServerEndpoint
-from costage.transfer.read.health import ServerHealth, SiteHealth
+from costage.transfer.read.health import MAX_BRIEF_STALL, ServerHealth, SiteHealth
 from costage.transfer.read.parts import WHOLE_BLOCK, DecodingRow, Part, Read, Route, Source
 from costage.transfer.read.sources import ReplicaDescription, SourceFile
 
@@ -14,6 +14,8 @@ _PARITY_COST = 0.25
 _UNPLANNED_SITE_COST = 4.0
 """Only the link to the first replica is reserved."""
 _MAX_BACKLOG_COST = 3.0
+_MIN_FAILOVER_SLACK = MAX_BRIEF_STALL + 0.25
+"""A load that is due later can still move in time once a stall is no longer brief."""
 
 
 def find_source(file: SourceFile, replica: ReplicaDescription, number: int) -> Source:
@@ -115,7 +117,8 @@ class RouteFinder:
             return math.inf
         health, load = self.get_health(server), read.plan.loads.get(source)
         is_loaded = load is not None and load.is_complete
-        if cost := health.get_cost(now, is_loaded):
+        can_wait = load is not None and load.needed_at > now + _MIN_FAILOVER_SLACK
+        if cost := health.get_cost(now, is_loaded, is_planned=load is not None, can_wait=can_wait):
             self.avoided_servers[server.name] = server
         if balances_disks and not is_loaded:
             cost += min(max(health.idle_at - now, 0.0), _MAX_BACKLOG_COST)

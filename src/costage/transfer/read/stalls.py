@@ -7,6 +7,7 @@ from collections.abc import Callable
 from costage.model.errors import CostageError
 from costage.model.striping.geometry import MAX_PARITY_COUNT
 from costage.transfer.connection import ServerEndpoint
+from costage.transfer.read.health import MAX_BRIEF_STALL, ServerHealth
 from costage.transfer.read.parts import Fetch, Load, Ping, Request
 from costage.transfer.read.routes import RouteFinder
 
@@ -33,6 +34,8 @@ class StallDetector:
     def __init__(self, routes: RouteFinder, send_ping: Callable[[Ping], None]) -> None:
         self._routes = routes
         self._send_ping = send_ping
+        self.brief_stall_ends: dict[ServerHealth, float] = {}
+        """By silent server, when its stall is no longer brief. No request need be pending there by then."""
 
     def compute_first_review_time(self, now: float, request: Load | Fetch) -> float:
         earliest_time = request.sent_at + request.health.site.round_trip + _REVIEW_INTERVAL
@@ -46,7 +49,7 @@ class StallDetector:
         failover_delay = site.round_trip + _FAILOVER_DELAY + _FAILOVER_FACTOR * (site.delay + block_time)
         # A server that is short of memory postpones a load until the reader has caught up with the previous one.
         if -slack > failover_delay + _get_link_delay(request) and isinstance(request, Fetch):
-            health.avoided_until = max(health.avoided_until, now + _FAILOVER_DELAY + interval)
+            health.record_stall(now, -slack, _FAILOVER_DELAY + interval)
         if health.ping_ended_at > request.sent_at:
             # The ping follows the reply that the server is sending.
             tolerance = 2 * block_time + (_LINK_PING_TOLERANCE if site.round_trip else _PING_TOLERANCE)
@@ -59,13 +62,22 @@ class StallDetector:
         request.review_at = now + min(interval, _PROBE_INTERVAL)
         return has_lost_loads or health.get_cost(now) != old_cost
 
+    def review_brief_stalls(self, now: float) -> bool:
+        """Return whether one has become long."""
+        healths = [health for health, end_time in self.brief_stall_ends.items() if end_time <= now]
+        for health in healths:
+            del self.brief_stall_ends[health]
+            if health.is_silent:
+                _avoid_server(now, health, health.get_ping_delay(now))
+        return any(health.is_silent for health in healths)
+
     def record_reply(self, now: float, request: Request, backlog: float, service_rate: float) -> bool:
         """Return whether the reply has changed the cost of its server."""
         health = request.health
         has_new_rate = health.record_rate(service_rate)
         health.idle_at, old_cost = now + backlog, health.get_cost(now)
         if health.is_silent:
-            health.avoided_until = now + min(_AVOIDANCE_FACTOR * health.get_ping_delay(now), _MAX_AVOIDANCE_TIME)
+            _avoid_server(now, health, health.get_ping_delay(now))
         health.error, health.is_silent = None, False
         if isinstance(request, Ping):
             health.ping_ended_at = now
@@ -107,14 +119,20 @@ class StallDetector:
         delays = [other.get_ping_delay(math.inf) for other in others] or [0.0]
         if _WITNESS_FACTOR * statistics.median_low(delays) < delay:
             if delay > _get_link_delay(request):
+                _avoid_server(now, health, delay)
                 health.is_silent = health.ping_ended_at == math.inf
-                health.avoided_until = now + min(_AVOIDANCE_FACTOR * delay, _MAX_AVOIDANCE_TIME)
+                if health.is_silent and health.stall_time <= MAX_BRIEF_STALL:
+                    self.brief_stall_ends[health] = now + MAX_BRIEF_STALL - delay + _REVIEW_INTERVAL
         elif now >= site.avoided_until:
             site_delay = statistics.median_low(other.get_ping_delay(now) for other in others)
             if site.round_trip and site_delay > _LINK_PING_TOLERANCE / 2:
                 site.avoided_until = now + _LINK_AVOIDANCE_TIME
             elif site_delay > _LOCAL_SITE_TOLERANCE:
                 site.avoided_until = now + _MAX_AVOIDANCE_TIME
+
+
+def _avoid_server(now: float, health: ServerHealth, delay: float) -> None:
+    health.record_stall(now, delay, min(_AVOIDANCE_FACTOR * delay, _MAX_AVOIDANCE_TIME))
 
 
 def _distrust_loads(fetch: Fetch) -> bool:
