@@ -89,16 +89,13 @@ What stands in the way now:
    coincides with the highest steal, but runs with 1,423 and 1,583 s of steal completed before the last row's changes. The next section has the likely cause.
 3. **Remote mounted scans fill their link.** In each of the three runs of seed 3, job 19 waits 37 to 39% on a full link.
 
-## Block servers exceed their memory limit
+## Block servers exceeded their memory limit
 
 Seed 2 ran again at cecdf205, on 18 cores of a busy machine, with its logs kept. In 6 minutes the kernel killed 11 block servers, at both
-compute sites, for exceeding their hosts' memory cgroups. The benchmark's report does not show such kills. They would explain why only 9 of east's
-20 servers counted in the collapsed run, but its logs are gone. Whether earlier commits lose servers too is unknown.
+compute sites, for exceeding their hosts' memory cgroups. The report did not show such kills. They would explain why only 9 of east's
+20 servers counted in the collapsed run, but its logs are gone. ffe43202 lost no server, so the rows from f5bdd25e on measure this bug too.
 
-The default run memory assumes 90 MB for the rest of a process, which leaves a server at west 29 MB for everything transient and the page cache. Live
-servers had heaps of 50 to 110 MB, with up to 17 MB in buffers of 0.5 and 1 MiB and up to 22 MB free. The [decoder](source-decoding.md) may hold 24 MiB and a
-copy 16 MiB, and no budget covers their sum. That is the suspect, and it is **not fixed**: one budget for all of a server's buffers is the remedy to try, and
-the report should count a killed process as a violation.
+We suspected the decoder's 24 MiB and a copy's 48 MiB, wrongly. The cause was [each thread's malloc arena](server-memory.md), and is fixed.
 
 ## Two ways in which the benchmark flattered
 
