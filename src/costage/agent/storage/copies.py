@@ -28,6 +28,8 @@ REPAIRS_PER_SERVER = 1.0
 """With `FILLS_PER_SERVER`, the concurrency of one queue, in proportion to the site's size."""
 MIN_COPY_WEIGHT = 1 / 16
 """A small repair from another site waits mostly for round trips, so it counts for less in these three limits."""
+LARGE_REBUILDS_PER_SERVER = 1 / 3
+"""Each holds a run at eight disks until the slowest has answered. More only take the run buffers of jobs and fills."""
 YIELDING_FRACTION = 0.1
 """Beside fills, for which jobs wait, local repairs of cached files get this fraction of their concurrency and rate."""
 LINK_BACKLOG_TIME = 1.0
@@ -257,6 +259,9 @@ class CopyScheduler:
             if replica is not None and file_id in self._source_layouts and file_id not in self._copies:
                 is_remote_repair = queue.source_site != replica.site and (replica.is_durable or replica.is_damaged)
                 if is_remote_repair and queue.requested_size >= repair_window:
+                    return
+                is_large_rebuild = queue.source_site == replica.site and replica.size > MAX_UNDIVIDED_COPY_SIZE
+                if is_large_rebuild and queue.active_count >= LARGE_REBUILDS_PER_SERVER * len(self._poller.servers):
                     return
                 if not (coordinator := self._choose_coordinator(now, replica)):
                     return
