@@ -11,6 +11,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [baseline](baseline.md) | The baseline |
 | [benchmark-scale](benchmark-scale.md) | The scale of the main benchmark |
 | [block-cpu](block-cpu.md) | CPU time of block traffic |
+| [brief-stalls](brief-stalls.md) | Brief stalls, merges and copies beside scans |
 | [bugs-block-server](bugs-block-server.md) | Bugs in the block server |
 | [bugs-control-state](bugs-control-state.md) | Bugs in the control state and in saving outputs |
 | [bugs-interfaces](bugs-interfaces.md) | Bugs in the user interfaces and their security |
@@ -71,6 +72,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [output-space](output-space.md) | Output space is booked at admission |
 | [scan-admission](scan-admission.md) | Booking the span of scans |
 | [send-process](send-process.md) | The mover sends from a child process |
+| [server-memory](server-memory.md) | Why block servers were killed for their memory |
 | [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
 | [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |
 | [limits-and-contradictions](limits-and-contradictions.md) | The verdict on each limit and contradiction of release 0.2.0 |
