@@ -63,6 +63,7 @@ class ClusterModel:
         for mover in config.movers:
             parts = config, mover, Drive(mover.drive, tape, self.tape_log), self.network
             self.drives[mover.name] = LibraryMoverModel(*parts, self._library) if self._library else MoverModel(*parts)
+            self.drives[mover.name].list_stopped_servers = self._list_stopped_servers
         self.unreachable: set[str] = set()
         """The names of sites and movers that are cut off."""
         self.profiles: dict[int, JobProfile] = {}
@@ -84,6 +85,9 @@ class ClusterModel:
     @property
     def has_leader(self) -> bool:
         return self.now >= self._election_time
+
+    def _list_stopped_servers(self, site: str) -> set[str]:
+        return self.sites[site].stopped_servers if site in self.sites else set()
 
     def restart_broker(self, downtime: float = 0.0) -> None:
         """Discard everything that the broker holds outside the control state."""

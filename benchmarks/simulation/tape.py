@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from benchmarks.simulation.network import NetworkModel, Transfer
@@ -50,6 +51,7 @@ class MoverModel:
         self._mover, self.drive, self._network = mover, drive, network
         self.scheduler = DriveScheduler(config, mover, queue_depth=queue_depth)
         self.is_failed = self.has_news = False
+        self.list_stopped_servers: Callable[[str], set[str]] = lambda site: set()
         self.corrupt_file_ids: set[int] = set()
         self._now = 0.0
         self._drive_event: tuple[float, messages.DriveEvent] | None = None
@@ -106,7 +108,11 @@ class MoverModel:
             if self._sends.get(file.file_id) is command:
                 del self._sends[file.file_id]
                 self.has_news = True
-                self._execute_commands(self._now, self.scheduler.handle_event(self._now, messages.SendSucceeded(file)))
+                stopped_servers = self.list_stopped_servers(layout.site).intersection(layout.servers)
+                event: messages.Event = messages.SendSucceeded(file, bool(stopped_servers))
+                if not layout.is_readable(file.content_id, file.size, stopped_servers):
+                    event = messages.SendFailed(file, False)
+                self._execute_commands(self._now, self.scheduler.handle_event(self._now, event))
 
         file, layout = command.file, self.scheduler.cluster_map.layouts[command.destination.layout_id]
         self._sends[file.file_id] = command

@@ -3,7 +3,9 @@
 import pytest
 
 from costage.model.errors import QuotaExceededError
+from costage.model.identity import Identity
 from costage.model.records import FileInfo
+from costage.protocol.job_api import CancelJob, RetryJob
 from costage.store import namespace
 from costage.store.archive_searches import SearchPendingError
 
@@ -58,3 +60,14 @@ def test_ticks_finish_the_searches_of_more_dependent_jobs_than_are_kept(model):
     job_ids = [submit_job(model, pattern, after=(str(first_id),), worker_count=1) for pattern in patterns]
     model.advance_until(lambda: all(model.state.jobs[job_id].file_ids for job_id in job_ids))
     assert all(list_paths(model, job_id) == [f"/data/{name}/0001" for name in "abc"] for job_id in job_ids)
+
+
+def test_search_for_the_exclusions_of_a_retry_pauses(model):
+    job_id = model.submit("/data/a")
+    model.call(CancelJob(str(job_id)), identity := Identity("demo"))
+    request = RetryJob(str(job_id), exclude=(GLOB,))
+    with pytest.raises(SearchPendingError) as error:
+        model.call(request, identity)
+    error.value.search.run_slice(None)
+    model.call(request, identity)
+    assert list_paths(model, job_id) == [f"/data/a/000{index}" for index in range(2, 10)]

@@ -130,6 +130,21 @@ def test_unreachable_copy_is_recalled_again_only_once_it_is_lost(create_model):
     model.wait_for_state(job_id, "completed")
 
 
+@pytest.mark.parametrize("sealed_count", [1, 20], ids=["during the delivery", "after it"])
+@pytest.mark.parametrize("death_count", [2, 3])
+def test_dying_servers_repeat_a_recall_only_beyond_the_parity(create_model, sealed_count, death_count):
+    servers = Server(count=10, capacity=10**9)
+    model = create_model({"a": 20}, sites=(Site("archive", 0, SERVERS), Site("east", 20, (servers,))))
+    job_id = model.submit("/data/a", kind=JobKind.STAGE)
+    model.advance_until(lambda: model.count_sealed("east") >= sealed_count)
+    exposed_count = model.count_sealed("east")
+    model.sites["east"].stopped_servers = {f"server-east-{index}" for index in range(death_count)}
+    model.advance(2 * model.config.server_lost_timeout)
+    model.wait_for_state(job_id, "completed")
+    model.run_job("/data/a")
+    assert len(model.summarize_tape().repeated_paths) == exposed_count * (death_count > 2)
+
+
 def test_job_uses_a_returning_disk_copy_without_waiting_for_tape(create_model):
     model = create_model({"a": 10})
     model.run_job("/data/a")

@@ -93,12 +93,18 @@ def _resolve_exclusion(namespace: Namespace, identity: Identity, job: Job, datas
         [*job.file_ids, *(file.file_id for file in job.excluded_files)]
     )
     paths: dict[int, str] = {}
+    other_patterns = []
     for pattern in dataset:
-        matches = {file_id: path for file_id, path in removed_paths.items() if may_select_path(pattern, path)}
-        paths |= matches
-        with contextlib.suppress(PathNotFoundError) if matches else contextlib.nullcontext():
-            files = namespace.resolve_dataset([pattern], identity, allow_incomplete=True)
-            paths |= {file.file_id: file.path for file in files}
+        if matches := {file_id: path for file_id, path in removed_paths.items() if may_select_path(pattern, path)}:
+            paths |= matches
+            with contextlib.suppress(PathNotFoundError):
+                files = namespace.resolve_dataset([pattern], identity, allow_incomplete=True)
+                paths |= {file.file_id: file.path for file in files}
+        else:
+            other_patterns.append(pattern)
+    if other_patterns:  # Only a few searches can be paused at once, so these share one.
+        files = namespace.resolve_dataset(other_patterns, identity, allow_incomplete=True, may_pause=True)
+        paths |= {file.file_id: file.path for file in files}
     return paths
 
 
