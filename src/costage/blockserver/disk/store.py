@@ -193,10 +193,13 @@ class PieceStore:
             if piece is None:
                 piece = self._publish_piece(write, incoming, record)
             else:
-                if record and not piece.read_record() and piece.has_space_for(record):
+                if needs_record := bool(record) and not piece.read_record() and piece.has_space_for(record):
                     piece.write_header(record)
                 merged_numbers = write.merged_numbers & piece.blocks.keys()
-                self._merge_blocks(incoming, piece, [each for each in incoming.blocks if each not in merged_numbers])
+                numbers = [number for number in incoming.blocks if number not in merged_numbers]
+                if numbers or needs_record or not merged_numbers:
+                    self._merge_blocks(incoming, piece, numbers)
+                self._keep_serial_number(piece)
             self._update_piece(write.key, piece.get_size())
             sync_directory(self._pieces_directory)
             self._keep_open(piece)
@@ -211,6 +214,7 @@ class PieceStore:
             if piece is not None:
                 self._merge_blocks(incoming, piece, numbers)
                 write.merged_numbers.update(numbers)
+                self._keep_serial_number(piece)
                 self._update_piece(write.key, piece.get_size())
                 self._keep_open(piece)
 
@@ -612,8 +616,11 @@ class PieceStore:
                 piece.write_index()
             self._update_piece(piece.key, piece.get_size())
             raise
+
+    def _keep_serial_number(self, piece: PieceFile) -> None:
+        """The runs that scans have loaded stay valid when a piece gains blocks."""
         if (opened := self.get_open_piece(piece.key)) and opened.blocks.items() <= piece.blocks.items():
-            piece.serial_number = opened.serial_number  # The runs that scans have loaded stay valid.
+            piece.serial_number = opened.serial_number
 
     def _load_piece(self, key: PieceKey) -> PieceFile:
         try:
