@@ -7,7 +7,7 @@ import weakref
 import pytest
 
 from costage.blockserver.disk.driver import Disk
-from costage.blockserver.disk.memory import MemoryBudget
+from costage.blockserver.disk.memory import MemoryBudget, choose_run_memory
 from costage.blockserver.disk.piece import SLOT_SIZE
 from costage.blockserver.disk.store import PieceStore
 
@@ -59,6 +59,12 @@ async def test_large_garbage_cycle_is_released_after_the_process_has_grown(tmp_p
         del buffer
         budget.enforce_limit(0)
     assert reference() is None
+
+
+@pytest.mark.parametrize("memory_share", [100e6, 125e6, 187.5e6, 1e9, 64e9])
+async def test_default_budget_fits_the_share_and_the_documented_maximum(tmp_path, memory_share):
+    with contextlib.closing(Disk(PieceStore(tmp_path, 10**9), choose_run_memory(None, memory_share))) as disk:
+        assert MemoryBudget(disk, memory_share).max_size <= min(0.95 * memory_share, 1.2e9)
 
 
 @pytest.mark.parametrize("case", [THREAD_CASE, LIVE_BUFFER_CASE], ids=["freed_in_threads", "live_buffers"])

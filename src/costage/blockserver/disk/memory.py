@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import math
 import mmap
 import os
 import weakref
@@ -22,6 +23,8 @@ _BASE_SIZE = 90 * 10**6
 _HEAP_FRACTION = 0.25
 """Of the run memory, in addition to `_BASE_SIZE`. It is over half of the rest that `_MEMORY_FRACTION` leaves."""
 _MAX_HEAP_SIZE = 200 * 10**6
+_MAX_SHARE_FRACTION = 0.94
+"""It matters where the least run memory is more than the default."""
 _MARGIN = 4 * SLOT_SIZE
 """The heap may vary by this much without another collection."""
 _MAX_GROWTH = 2 * RUN_BLOCK_COUNT * SLOT_SIZE
@@ -41,12 +44,13 @@ class MemoryBudget:
     It measures instead of counting reservations, so it covers every buffer; see `journal/server-memory.md`.
     """
 
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, disk: Disk, memory_share: float = math.inf) -> None:
         self._disk = disk
         self._descriptor = os.open("/proc/self/statm", os.O_RDONLY)
         weakref.finalize(self, os.close, self._descriptor)
         run_memory = disk.runs.slot_count * SLOT_SIZE
-        self.max_size = run_memory + min(_BASE_SIZE + int(_HEAP_FRACTION * run_memory), _MAX_HEAP_SIZE)
+        heap_size = min(_BASE_SIZE + _HEAP_FRACTION * run_memory, _MAX_HEAP_SIZE)
+        self.max_size = int(min(run_memory + heap_size, _MAX_SHARE_FRACTION * memory_share))
         self._trimmed_size, self._trim_time = self.measure_size(), 0.0
 
     def measure_size(self) -> int:
@@ -70,11 +74,15 @@ def compute_default_run_memory(server_memory_size: float) -> int:
     return min(int(_MEMORY_FRACTION * (server_memory_size - _BASE_SIZE)), MAX_RUN_MEMORY)
 
 
-def choose_run_memory(configured_size: int | None, server_count: int) -> int:
-    """Return the size for each of `server_count` servers that share this machine. It holds at least two runs."""
-    limit = min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_list_cgroup_limits()])
-    default_size = compute_default_run_memory(limit / server_count)
-    return max(default_size if configured_size is None else configured_size, 2 * RUN_BLOCK_COUNT * SLOT_SIZE)
+def find_memory_share(server_count: int) -> float:
+    """Return the memory for each of `server_count` servers that share this machine."""
+    return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_list_cgroup_limits()]) / server_count
+
+
+def choose_run_memory(configured_size: int | None, memory_share: float) -> int:
+    """It holds at least two runs."""
+    size = compute_default_run_memory(memory_share) if configured_size is None else configured_size
+    return max(size, 2 * RUN_BLOCK_COUNT * SLOT_SIZE)
 
 
 def _list_cgroup_limits() -> Iterator[int]:
