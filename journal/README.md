@@ -102,6 +102,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [recall-benchmarks](recall-benchmarks.md) | Benchmarks that can detect thrash, the stampede and idle drives |
 | [recovery](recovery.md) | The search for outputs, which the log archive has replaced |
 | [recovery-quorum](recovery-quorum.md) | Witnesses, confirmed copies and excluded servers, in place of two delays |
+| [rolling-upgrades](rolling-upgrades.md) | Cluster versions, the schema snapshot, and a directory for each release |
 | [redundancy](redundancy.md) | Restoring redundancy |
 | [reported-finds](reported-finds.md) | Reported finds that are still open |
 | [restriping](restriping.md) | Draining a server whose rows have no spare |

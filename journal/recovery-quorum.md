@@ -35,7 +35,21 @@ copy, and one waited for every dead server.
 - K2 stays. With sites A and B holding a delta, A down and B reverted with its memory, B and C are in a state that also arises from one failure, in which they must continue.
   Demanding confirmed block servers there would stop the cluster after one site's failure and a reboot of another's storage hosts, and would still miss a revert with memory.
 
+## The leader that came back
+
+`test_old_disks.py` failed once while these rules were tested, with a wrong answer that the earlier code gives too. The cut-off site had had the active broker. The reverted member named
+it as the leader again, so its next heartbeat succeeded, and it went on from its old state without any check. The test had left the leader to chance, and now runs with both.
+After a lapse of its lease, a broker now repeats the check of a term's start before it answers.
+
 ## The history checker
 
 A restore into a working cluster now excuses nothing. After a loss of control state, only the erasure excuses outages, for 20 s like any fault. A job may fail as `restored`
 only if it was submitted before the erasure ended, and no client had seen that attempt end.
+
+One history ran with these rules, on three cores of a loaded machine: `--duration 300 --seed 4106 --admin-operations control-loss drain --low-thresholds`, at commit 244d6256. It had 59 faults,
+three losses of all control state, 12,554 reads, 2,077 acknowledged writes and 92 jobs. It was **not clean**, but had no wrong byte and no lost output. It was not repeated.
+
+| Reports | Cause |
+| --- | --- |
+| 3 `unwritten_output`, 2 `not_collected` | One writer on the mount was killed at its timeout, before any loss. Its whole content was saved as an incomplete output, which the checker does not expect. |
+| 1 `unexpected_reserve_error` | A replay failed a reservation that was still waiting, so `reserve()` raised `JobRefusedError`. That is documented, and the checker has no rule for it. |

@@ -7,17 +7,19 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 import costage
 from costage.client.session import Session
 from costage.protocol.user_api import LocateFiles
+from costage.store import log
 from costage.store.codec import encode_value
-from costage.store.etcd import build_put, connect_etcd
-from costage.store.log import LEADER_KEY
+from costage.store.etcd import build_delete, build_put, connect_etcd, get_prefix_end
 from costage.testbed import wait_until
 from costage.testbed.tape_content import generate_content
-from tests.cluster import run_rolling_upgrade, write_release_data
+from tests.cluster import run_rolling_upgrade, write_release_data, write_release_jobs
 from tests.cluster.conftest import run_testbed
 from tests.control_loss import recover_from_archive, restore_without_archive, run_admin_command
 from tests.output_load import get_log_status
@@ -51,14 +53,19 @@ def upgraded_testbed(tmp_path, release_environment):
         yield testbed
 
 
-def write_release_leader(config, leader):
-    """Store the record as a broker of the release would have."""
+def write_release_state(config, status):
+    """Leave in etcd only what a broker of the release could have stored: its leader's record, and no other."""
 
-    async def write_record():
+    async def write_state():
+        operations = [
+            *(build_delete(prefix, get_prefix_end(prefix)) for prefix in (log.DELTA_PREFIX, log.PAGE_PREFIX)),
+            build_put(log.CHECKPOINT_KEY, encode_value(replace(status.checkpoint, position=status.head))),
+            build_put(log.LEADER_KEY, encode_value(status.leader)),
+        ]
         async with connect_etcd(config, "east") as etcd:
-            await etcd.transact([], [build_put(LEADER_KEY, encode_value(leader))])
+            await etcd.transact([], operations)
 
-    asyncio.run(write_record())
+    asyncio.run(write_state())
 
 
 def check_files(sizes):
@@ -125,6 +132,39 @@ def test_data_and_backup_of_a_release_open_and_restore_whole(upgraded_testbed, t
     testbed.run_function("east", check_files, FILES)
 
 
+def run_queued_job(old_status):
+    """Return the job's outputs in the order of its workers or tasks."""
+    client = costage.Client()
+    status = msgspec.to_builtins(client.get_job(old_status["name"]).wait(120))
+    assert status["state"] == "completed", status
+    for name in ("id", "user", "command", "worker_count", "rate", "time_limit", "submitted_at", "dataset"):
+        assert json.dumps(status[name]) == json.dumps(old_status[name]), name
+    if status["name"] == "local":
+        return []
+    entries = client.list_directory(f"/outputs/demo/{status['id']}", recursive=True)
+    return [client.open(entry.path).read() for entry in entries if entry.path.endswith("/result")]
+
+
+@pytest.mark.parametrize(("release_commit", "job_count"), [(RELEASE_COMMIT, 2), ("ed2c651", 4), ("0f0e256", 4)])
+def test_queued_jobs_of_a_release_open_whole_and_run(tmp_path, release_environment, job_count):
+    (directory := tmp_path / "analysis").mkdir()
+    (directory / "cuts.txt").write_text("cuts\n")
+    command = [sys.executable, write_release_jobs.__file__, tmp_path / "testbed", directory]
+    statuses = json.loads(subprocess.check_output(command, env=os.environ | release_environment))
+    assert len(statuses) == job_count and {each["state"] for each in statuses.values()} <= {"queued", "admitted"}
+    with run_testbed(tmp_path / "testbed", write_release_jobs.build_topology()) as testbed:
+        results = {name: testbed.run_function("east", run_queued_job, status) for name, status in statuses.items()}
+    results["local"] = [(directory / "result").read_bytes()]
+    header = f"{write_release_jobs.CUT}\ncuts\n".encode()
+    contents = [generate_content(path, 0, size := write_release_jobs.FILE_SIZE) for path in write_release_jobs.PATHS]
+    for name, outputs in results.items():
+        assert len(outputs) == {"shares": 2, "tasks": 4}.get(name, 1) and all(
+            each.startswith(header) for each in outputs
+        )
+        data = b"".join(each.removeprefix(header) for each in outputs)
+        assert sorted(data[offset : offset + size] for offset in range(0, len(data), size)) == sorted(contents)
+
+
 @pytest.mark.parametrize("release_commit", ["ed2c651"])
 def test_broker_does_not_lead_agents_of_another_release(start_testbed, release_environment):
     testbed = start_testbed(write_release_data.build_topology(disks_per_host=4))
@@ -135,7 +175,7 @@ def test_broker_does_not_lead_agents_of_another_release(start_testbed, release_e
         testbed.faults.kill_process(name)
     for name in agents:
         testbed.faults.erase_disk(name)
-    testbed.run_function("east", write_release_leader, testbed.config, get_log_status(testbed, "east").leader)
+    testbed.run_function("east", write_release_state, testbed.config, get_log_status(testbed, "east"))
     old_agents = [
         testbed.start_command(name, [*command, "serve", "agent", "--name", name], env=release_environment)
         for name in agents

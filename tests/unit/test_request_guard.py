@@ -21,7 +21,7 @@ from tests.unit.test_broker_storage import PATH, SERVICE, USER, Cluster
 UNGUARDED_REQUESTS = {
     "changes nothing": {
         *("CheckOutputName", "GetPeerStatus", "GetSiteTelemetry", "IssueJobToken", "ListDirectory"),
-        *("GetArchiveVersion", "ListLevels", "ListUnfinishedResults"),
+        *("GetArchiveVersion", "ListLevels", "ListUnfinishedResults", "StatPaths"),
         *("ReadLogs", "ReadSegment", "ReadSnapshot", "ReadSpoolBlock", "GetCatalogVersion", "StatPath"),
         *("ConfirmReaders", "GetHealth", "GetLastFailure", "ListLeases", "ReadEnvironments"),
     },

@@ -49,7 +49,7 @@ class AgentClient:
         return self._issuer.issue_token(Identity(user, job_id=job_id), 86400)
 
     async def call(self, site: str, request: rpc_base.Request[rpc_base.ReplyT], token: str) -> rpc_base.ReplyT:
-        url = f"https://{self._addresses[site]}{rpc_base.PATH_PREFIX}{type(request).__name__}"
+        url = f"https://{self._addresses[site]}{rpc_base.get_request_path(request)}"
         while True:
             with contextlib.suppress(aiohttp.ClientError, UnavailableError, SupersededError):
                 if isinstance(request, rpc_base.ConditionalRequest):

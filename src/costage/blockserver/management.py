@@ -17,6 +17,7 @@ from costage.blockserver.network.dispatcher import MIN_SEND_SIZE, Dispatcher
 from costage.blockserver.network.scheduler import RESERVED_FACTOR
 from costage.model.errors import ProtocolError, SupersededError
 from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.versions import OWN_RELEASE
 from costage.protocol import block_admin
 from costage.protocol.block import MAX_MESSAGE_SIZE, DiskError, PieceKey
 from costage.protocol.block_admin import (
@@ -117,6 +118,7 @@ class Manager:
         meter, job_times = self._disk.scheduler.meter, self._disk.scheduler.job_times
         damaged_pieces, damage_cursor = inventory.list_damage(damage_cursor)
         return ServerStatus(
+            release=OWN_RELEASE,
             disk_id=self._store.disk_id,
             inventory_id=inventory.inventory_id,
             capacity=self._store.capacity,

@@ -91,6 +91,7 @@ class BrokerContext:
             raise TypeError(f"only the handler of a ChangeRequest may apply a {type(change).__name__}")
         # A value that followers cannot decode must fail its own request or job, not the whole delta.
         _CHANGE_DECODER.decode(msgspec.msgpack.encode(change))
+        self.state.check_version([change])
         self.state.apply(change)
         self.changes.append(change)
 

@@ -7,6 +7,7 @@ from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
+from costage.broker.cluster_version import check_request_version, set_cluster_version
 from costage.broker.context import Handlers
 from costage.broker.file_locks import FileLocks
 from costage.broker.indexes import StateIndexes
@@ -49,6 +50,7 @@ from costage.protocol.admin_api import (
     FinishSalvage,
     GetClusterStatus,
     SetBan,
+    SetClusterVersion,
     SetDraining,
     SetMaintenance,
     SetUserPolicy,
@@ -123,6 +125,7 @@ class BrokerCore:
             GetQuota: partial(get_quota, context),
             GetRevision: lambda now, identity, request: self.guard.tracker.get_revision(now),
             SetBan: self._set_ban,
+            SetClusterVersion: partial(set_cluster_version, context),
             SetDraining: self._drains.set_draining,
             SetMaintenance: self._maintenance.set_maintenance,
             SetUserPolicy: self._set_user_policy,
@@ -139,6 +142,7 @@ class BrokerCore:
     def receive_request(self, now: float, identity: Identity, request: BrokerRequest[ReplyT]) -> ReplyT:
         """Handle a request from the network, which may be a late or a repeated copy."""
         self.context.state.check_ban(identity)
+        check_request_version(self.context.state, request)
         require_running_attempt(self.context.state, identity)
         return self.guard.call_handler(self.handle_request, now, identity, request)
 

@@ -10,6 +10,7 @@ import click
 import costage.cli
 from costage.cli._streams import replace_standard_streams
 from costage.model.errors import CostageError, UsageError
+from costage.model.imports import pin_installation
 
 EXIT_FAILURE = 1
 EXIT_USAGE = 2
@@ -68,5 +69,6 @@ def run_command_line(arguments: list[str] | None = None) -> int:
 
 
 def main() -> None:
+    pin_installation()
     replace_standard_streams()
     sys.exit(run_command_line())

@@ -14,7 +14,7 @@ import click
 
 from costage.model.config import load_config, split_address
 from costage.model.durable import create_directory
-from costage.model.errors import UsageError
+from costage.model.errors import NewerStateError, UsageError
 from costage.model.processes import raise_descriptor_limit
 from costage.model.roles import get_roles
 from costage.protocol.event_loop import create_event_loop
@@ -34,8 +34,16 @@ async def _run_until_signal(service: Coroutine[Any, Any, None]) -> None:
     task = asyncio.create_task(service)
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-    with contextlib.suppress(asyncio.CancelledError):
-        await task
+    try:
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+    except ExceptionGroup as group:
+        error: Exception | None = group.subgroup(NewerStateError)
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        if error:
+            raise error from None
+        raise
 
 
 def _is_local_host(host: str) -> bool:

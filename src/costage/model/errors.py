@@ -118,5 +118,9 @@ class ProtocolError(_UnskippableError):
     """A message is malformed, oversized or of an unsupported version."""
 
 
+class NewerStateError(CostageError):
+    """A later release has written the control state."""
+
+
 class InternalError(_UnskippableError):
     """A defect in costage, or an unsupported platform. It is never retried."""

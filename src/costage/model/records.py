@@ -10,6 +10,7 @@ import msgspec
 
 from costage.model.striping.geometry import Layout
 from costage.model.units import format_count, format_size
+from costage.model.versions import BASE_VERSION
 
 PROVISIONAL_GENERATION_BASE = 1 << 62
 """The broker numbers generations from 1. An agent writes a small output before the broker hears of it; the generation
@@ -315,6 +316,13 @@ class HistoryGap(Record, frozen=True):
     ended_at: float
     lacks_recalls: bool = False
     """The log archive, which receives each assignment of a recall at once, was lost too."""
+
+
+class ClusterVersion(Record, frozen=True):
+    """The only record of its table. It permits the additions of `version`, which every service supports."""
+
+    key: str = ""
+    version: int = BASE_VERSION
 
 
 class ArchiveStatus(Record, frozen=True):

@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from costage.model.errors import AccessDeniedError
+from costage.model.errors import AccessDeniedError, InternalError
 from costage.model.file_table import FileTable
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobPlan, JobStatus, RecallCharge, TaskCompletion, TaskGrant
@@ -14,6 +14,7 @@ from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
     ArchiveStatus,
     ClusterMap,
+    ClusterVersion,
     Dataset,
     DiscardedResult,
     ExpiryNotice,
@@ -47,11 +48,13 @@ from costage.model.segments import Archival, CatalogSegment, OutputTombstone, Pu
 from costage.model.striping.geometry import Layout
 from costage.model.tape_writes import TapeRequest, TapeWrite
 from costage.model.tasks import add_finished_tasks
+from costage.model.versions import BASE_VERSION, find_required_version
 
 Change = (
     Archival
     | ArchiveStatus
     | CatalogSegment
+    | ClusterVersion
     | Dataset
     | DiscardedResult
     | ExpiryNotice
@@ -144,6 +147,7 @@ class ClusterState:
         self.recovered_at = 0.0
         """When a broker last continued from an earlier state."""
         self.files = FileTable()
+        self.cluster_versions: dict[str, ClusterVersion] = {}
         self.segments: dict[str, CatalogSegment] = {}
         self.stale_catalogs: dict[str, StaleCatalog] = {}
         self.measured_costs: dict[str, MeasuredCost] = {}
@@ -183,6 +187,7 @@ class ClusterState:
         self.observers: list[Observer] = []
         # By record class name. A record refers only to records of earlier tables.
         self.tables: dict[str, dict[Any, Any]] = {
+            "ClusterVersion": self.cluster_versions,
             "CatalogSegment": self.segments,
             "StaleCatalog": self.stale_catalogs,
             "MeasuredCost": self.measured_costs,
@@ -309,6 +314,16 @@ class ClusterState:
                     self.emptied_at = change.started_at
                 for name in ("next_generation", "next_job_id", "next_layout_id"):
                     setattr(self, name, max(getattr(self, name), getattr(change, name)))
+
+    @property
+    def cluster_version(self) -> int:
+        return self.cluster_versions[""].version if self.cluster_versions else BASE_VERSION
+
+    def check_version(self, changes: Iterable[Change]) -> None:
+        """A follower of the previous release would stop at an unknown record, and drop an unknown field."""
+        for change in changes:
+            if (version := find_required_version(change, self.cluster_version)) > self.cluster_version:
+                raise InternalError(f"{change!r} needs cluster version {version}, not {self.cluster_version}")
 
     @property
     def archive_status(self) -> ArchiveStatus:

@@ -107,6 +107,15 @@ class SetMaintenance(ChangeRequest[list[str]], frozen=True):
         return [f"maintenance {name}" for name in self.process_names]
 
 
+class SetClusterVersion(ChangeRequest[int], frozen=True):
+    """The sender has found that every service supports `version`. The reply is the present one, which never falls."""
+
+    version: int
+
+    def list_subjects(self) -> list[str]:
+        return []
+
+
 class SetUserPolicy(ChangeRequest[None], frozen=True):
     policy: UserPolicy
 

@@ -5,6 +5,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from costage.model.striping.geometry import Layout
+from costage.model.versions import Release
 from costage.protocol.block import MAX_LOAD_BLOCK_COUNT, PieceKey, UInt64
 from costage.protocol.capabilities import RequestClass
 from costage.protocol.conditions import Condition, Revision
@@ -70,6 +71,7 @@ class ServerStatus(msgspec.Struct, frozen=True):
     run_memory: int | None = None
     """The size of the buffers for loaded runs."""
     is_disk_slow: bool = False
+    release: Release | None = None
 
 
 class PieceInfo(msgspec.Struct, frozen=True, array_like=True):

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from costage.model.jobs import JobState
+from costage.model.versions import BASE_VERSION, Release
 from costage.protocol.admin_api import ClusterStatus
 from costage.protocol.rpc_base import BrokerRequest, Request
 
@@ -118,6 +119,7 @@ class SiteTelemetry(msgspec.Struct, frozen=True):
     """By server, the disk seconds since its start."""
     is_following: bool = True
     """Whether the agent receives the state from etcd."""
+    server_releases: dict[str, Release | None] = msgspec.field(default_factory=dict)
 
 
 class GetSiteTelemetry(Request[SiteTelemetry], frozen=True):
@@ -150,6 +152,9 @@ class Health(msgspec.Struct, frozen=True):
     """By role, the working and the configured processes."""
     warnings: list[str]
     notices: tuple[str, ...] = ()
+    cluster_version: int = BASE_VERSION
+    releases: dict[str, Release | None] = msgspec.field(default_factory=dict)
+    """By service, without lost block servers. None if it does not answer."""
 
 
 class GetHealth(Request[Health], frozen=True):

@@ -90,11 +90,11 @@ class _Channel:
     def is_closed(self) -> bool:
         return self._is_settled.is_set() and self._socket is None
 
-    async def send_request(self, name: str, token: str, body: bytes) -> ChannelReply:
+    async def send_request(self, path: str, token: str, body: bytes) -> ChannelReply:
         await self._is_settled.wait()
         if self._socket:
             call_id = next(self._call_ids)
-            message = ChannelRequest(call_id, rpc_base.PATH_PREFIX + name, token, rpc_base.choose_request_id(), body)
+            message = ChannelRequest(call_id, path, token, rpc_base.choose_request_id(), body)
             self._replies[call_id] = asyncio.get_running_loop().create_future()
             try:
                 with contextlib.suppress(OSError):
@@ -126,7 +126,7 @@ class AsyncRpcClient:
         revisions: RevisionCache | None = None,
     ) -> ReplyT:
         """Send `request`. A transport failure, or silence for `timeout` seconds, raises UnavailableError."""
-        name, body = type(request).__name__, rpc_base.encode_request(request)
+        name, path, body = type(request).__name__, rpc_base.get_request_path(request), rpc_base.encode_request(request)
         # Reports to the broker must not wait behind a segment, or behind a user's long listing.
         key = address, isinstance(request, BrokerRequest), token is None
         try:
@@ -136,7 +136,7 @@ class AsyncRpcClient:
                         self._channels[key] = _Channel(self._session, address, self._get_token())
                     is_reused = self._channels[key].is_connected
                     try:
-                        reply = await self._channels[key].send_request(name, token or self._get_token(), body)
+                        reply = await self._channels[key].send_request(path, token or self._get_token(), body)
                         break
                     except CostageError as error:
                         # The server may have restarted since a reused connection was opened.

@@ -1,4 +1,4 @@
-"""The control API's encoding: `POST /v3/<request class name>` with msgpack bodies.
+"""The control API's encoding: `POST /v<version>/<request class name>` with msgpack bodies.
 
 Services send the same requests over one WebSocket instead, so that concurrent requests need no further connections.
 Any request may arrive late or twice, so only a `ChangeRequest` may change the control state.
@@ -17,9 +17,9 @@ import msgspec
 from costage.model import errors
 from costage.model.errors import CostageError, ProtocolError
 from costage.model.identity import Identity
+from costage.model.versions import Release, find_required_version
 from costage.protocol.conditions import Condition, Revision
 
-PATH_PREFIX = "/v3/"
 CHANNEL_PATH = "/v1/channel"
 """The same in every release, so that a server can refuse each request of another version with a message."""
 CONNECT_TIMEOUT = 3.0
@@ -75,6 +75,10 @@ class GetRevision(BrokerRequest[Revision], frozen=True):
 
 
 class GetIdentity(Request[Identity], frozen=True):
+    """Every server answers this itself."""
+
+
+class GetRelease(Request[Release], frozen=True):
     """Every server answers this itself."""
 
 
@@ -141,6 +145,11 @@ def check_message_size(size: int | None, limit: int) -> None:
         raise ProtocolError("the message has no Content-Length")
     if size > limit:
         raise ProtocolError(f"the message of {size} bytes exceeds the limit of {limit} bytes")
+
+
+def get_request_path(request: Request[Any]) -> str:
+    """The path has the lowest version that suffices, so a server refuses the request rather than drop a new field."""
+    return f"/v{find_required_version(request)}/{type(request).__name__}"
 
 
 def encode_request(request: Request[Any]) -> bytes:

@@ -16,6 +16,7 @@ from aiohttp import web
 from costage.model import errors
 from costage.model.config import split_address
 from costage.model.identity import Identity
+from costage.model.versions import ADDITIONS, LATEST_VERSION, OWN_RELEASE
 from costage.protocol import rpc_base
 from costage.protocol.conditions import Revision
 from costage.protocol.tls import create_server_context
@@ -76,8 +77,8 @@ class RpcServer:
         self.application.router.add_post(r"/{version:v\d+}/{name}", self._handle_http_request)
         self._context = create_server_context(security_directory)
         self._handled_types = set(request_types)
-        request_types = [rpc_base.GetIdentity, *self._handled_types]
-        self._request_types = {rpc_base.PATH_PREFIX + kind.__name__: kind for kind in request_types}
+        request_types = [rpc_base.GetIdentity, rpc_base.GetRelease, *self._handled_types]
+        self._request_types = {f"/v{version}/{kind.__name__}": kind for kind in request_types for version in ADDITIONS}
         self._handle_request = handle_request
         self._listeners: list[asyncio.Server] = []
         self._channel_tasks: set[asyncio.Task[None]] = set()
@@ -181,15 +182,15 @@ class RpcServer:
         identity = self.verifier.verify_token(token)
         current_token.set(token)
         if path not in self._request_types:
-            raise errors.ProtocolError(
-                f"unknown request {path!r}: this server speaks version {rpc_base.PATH_PREFIX.strip('/')}"
-            )
+            raise errors.ProtocolError(f"unknown request {path!r}: this server speaks version v{LATEST_VERSION}")
         size_limit = rpc_base.MAX_MESSAGE_SIZE if identity.is_privileged else rpc_base.MAX_USER_REQUEST_SIZE
         rpc_base.check_message_size(size, size_limit)
         return identity, self._request_types[path]
 
     async def _dispatch_request(self, identity: Identity, request: Any) -> Any:
-        return await self._handle_request(identity, request) if type(request) in self._handled_types else identity
+        if type(request) in self._handled_types:
+            return await self._handle_request(identity, request)
+        return OWN_RELEASE if isinstance(request, rpc_base.GetRelease) else identity
 
 
 async def _encode_outcome(path: str, request_id: str, handling: Awaitable[Any]) -> tuple[int, bytes]:

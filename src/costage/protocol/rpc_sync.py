@@ -44,7 +44,7 @@ class RpcClient:
         """Send `request`. A transport failure, or silence for `timeout` seconds, raises TransportError."""
         pool = self._pools.setdefault((os.getpid(), address), collections.deque())
         body = rpc_base.encode_request(request)
-        name = type(request).__name__
+        name, path = type(request).__name__, rpc_base.get_request_path(request)
         while True:
             try:
                 connection, release_time = pool.pop()
@@ -60,7 +60,7 @@ class RpcClient:
                         self._open_connection(connection, min(timeout, CONNECT_TIMEOUT))
                     connection.timeout = timeout + request.get_poll_timeout()
                     connection.sock.settimeout(connection.timeout)
-                    connection.request("POST", rpc_base.PATH_PREFIX + name, body, rpc_base.build_headers(token))
+                    connection.request("POST", path, body, rpc_base.build_headers(token))
                     # The finalizer of an unclosed response runs Python code, and silently drops a KeyboardInterrupt.
                     with connection.getresponse() as response:
                         rpc_base.check_message_size(response.length, rpc_base.MAX_MESSAGE_SIZE)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
-from costage.model.errors import CostageError, IntegrityError
+from costage.model.errors import CostageError, IntegrityError, NewerStateError
 from costage.protocol.store_api import Position
 from costage.store.codec import decode_value, encode_value
 from costage.store.database import erase_deleted_rows, open_database, remove_database
@@ -75,6 +75,8 @@ class DiskLog:
                 raise IntegrityError("its pages differ from those of its latest checkpoint")
             checkpoint = decode_value(pages.pop(_CHECKPOINT_NAME, b""), Checkpoint) if pages else Checkpoint()
             return load_image(Image(checkpoint, pages, entries))
+        except NewerStateError:
+            raise
         # A damaged row can have values of any type, and SQLite's message can quote bytes that are not UTF-8.
         except (sqlite3.Error, CostageError, TypeError, AttributeError, UnicodeDecodeError) as error:
             _logger.error("discarding the control state in %s: %s", self._path, error)

@@ -18,7 +18,7 @@ from costage.model.segments import Segment
 from costage.model.state import Change, Delta
 from costage.protocol.store_api import Position
 from costage.store import log
-from costage.store.codec import LEADER_FORMAT_VERSION, decode_value, encode_value
+from costage.store.codec import LEADER_FORMAT_VERSION, decode_value, encode_state, encode_value
 from costage.store.commit_leases import COMMIT_LEASE_MARGIN, Lease
 from costage.store.etcd import (
     MAX_FRAGMENT_COUNT,
@@ -236,7 +236,8 @@ class LogWriter:
         At `deadline`, on the monotonic clock, the term ends, and a delta that has not committed never will.
         """
         delta = Delta(self.head.sequence + 1, self.epoch, now, changes)
-        data = encode_value(log.LogEntry(self.head.digest, delta))
+        self._logged.state.check_version(changes)
+        data = encode_state(log.LogEntry(self.head.digest, delta), self._logged.state.cluster_version)
         decode_value(data, log.LogEntry)  # An undecodable delta would stop every follower, also after a restart.
         position = log.compute_position(delta, data)
         conditions = [*self._fences, compare_value(log.HEAD_KEY, encode_value(self.head))]

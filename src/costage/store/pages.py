@@ -10,7 +10,7 @@ from costage.model.jobs import TaskCompletion
 from costage.model.records import RecallCompletion, Removal, Replica, ReplicaRemoval
 from costage.model.segments import Archival
 from costage.model.state import Change, ClusterState, get_record_key
-from costage.store.codec import decode_value, encode_value
+from costage.store.codec import decode_value, encode_state
 
 _FILE_TABLE = "File"
 FILE_PAGE_PREFIX = f"{_FILE_TABLE}/"
@@ -90,6 +90,7 @@ class PageSnapshot:
         else:
             self.file_page_indexes = {index for table, index in page_keys if table == _FILE_TABLE}
         self._files = state.files.take_snapshot(self.file_page_indexes)
+        self._encode_page = functools.partial(encode_state, cluster_version=state.cluster_version)
         self._tables = {name: table.copy() for name, table in state.tables.items()}
 
     @functools.cached_property
@@ -107,7 +108,9 @@ class PageSnapshot:
 
     def encode_group(self, group: int) -> dict[str, bytes]:
         indexes = self.file_page_indexes.intersection(_get_group_indexes(group))
-        return {_format_page_name(_FILE_TABLE, index): encode_value(self._files.dump_page(index)) for index in indexes}
+        return {
+            _format_page_name(_FILE_TABLE, index): self._encode_page(self._files.dump_page(index)) for index in indexes
+        }
 
     def discard_group(self, group: int) -> None:
         """Leave the group out of `encode_pages`, which must not have been called yet."""
@@ -122,7 +125,7 @@ class PageSnapshot:
         size = 0
         for table, index in self._page_keys[start_index : start_index + max_count]:
             page = self._files.dump_page(index) if table == _FILE_TABLE else self._records.get((table, index))
-            data = pages[_format_page_name(table, index)] = b"" if page is None else encode_value(page)
+            data = pages[_format_page_name(table, index)] = b"" if page is None else self._encode_page(page)
             if (size := size + len(data)) >= max_size:
                 break
         next_index = start_index + len(pages)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from costage.model.jobs import JobState
 from costage.model.records import (
     PROVISIONAL_GENERATION_BASE,
+    ClusterVersion,
     HistoryGap,
     Recovery,
     Removal,
@@ -14,6 +15,7 @@ from costage.model.records import (
     UploadState,
 )
 from costage.model.state import ClusterState
+from costage.model.versions import LATEST_VERSION
 
 _GENERATIONS_PER_SECOND = 1 << 24
 """More than a cluster can use, so a generation derived from the clock exceeds every earlier one."""
@@ -47,6 +49,8 @@ def begin_recovery(state: ClusterState, epoch: int, now: float, source: StateSou
         needs_salvage=source is StateSource.BACKUP,
     )
     state.apply(recovery)
+    if not has_history:
+        state.apply(ClusterVersion(version=LATEST_VERSION))
     if source is StateSource.CONFIRMED:
         state.apply(Removal("Recovery", epoch))
     elif has_history:

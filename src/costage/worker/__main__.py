@@ -14,6 +14,7 @@ import traceback
 
 import msgspec
 
+from costage.model.imports import pin_installation
 from costage.model.processes import raise_descriptor_limit
 from costage.protocol import pilot_api as api
 from costage.worker.pilot.directory import PilotDirectory
@@ -71,6 +72,7 @@ def _run_pilot(ticket: api.Ticket, link: AgentLink, first_frame: api.AgentFrame)
 
 
 def main() -> None:
+    pin_installation()
     gc.freeze()
     gc.enable()
     ticket = msgspec.json.decode(os.environ.pop(api.TICKET_VARIABLE), type=api.Ticket)

@@ -154,7 +154,7 @@ class JobReads:
         if request[IDENTITY].job_id is None:
             return await handler(request)
         recorder, received_at = TaskRecorder(self, request[IDENTITY], request[CLIENT].session), time.monotonic()
-        if (request.method, request.path) == ("POST", rpc_base.PATH_PREFIX + GetLastFailure.__name__):
+        if (request.method, request.path) == ("POST", rpc_base.get_request_path(GetLastFailure())):
             host = request.transport.peer_host if isinstance(request.transport, TlsTransport) else ""
             failure = await self._fetch_last_failure(_GetTaskState(recorder.task, host))
             return web.Response(body=msgspec.msgpack.encode(failure), content_type=rpc_base.CONTENT_TYPE)

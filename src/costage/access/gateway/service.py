@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -26,6 +27,8 @@ from costage.client.reservation_monitor import ReservationMonitor
 from costage.model import errors
 from costage.model.config import GatewayConfig, load_config
 from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.versions import OWN_RELEASE
+from costage.protocol.rpc_base import CONTENT_TYPE, GetRelease, get_request_path
 from costage.protocol.rpc_server import IDLE_CONNECTION_TIMEOUT, get_http_status
 from costage.protocol.tls_socket import create_bulk_server_context
 from costage.protocol.tokens import TokenVerifier
@@ -67,6 +70,10 @@ async def _expire_requests(store: StageRequestStore) -> None:
         await asyncio.sleep(_EXPIRY_INTERVAL)
 
 
+async def _get_release(request: web.Request) -> web.Response:
+    return web.Response(body=msgspec.msgpack.encode(OWN_RELEASE), content_type=CONTENT_TYPE)
+
+
 def _create_runner(gateway: GatewayConfig, users: Users, store: StageRequestStore, puller: Puller) -> web.AppRunner:
     async def handle_copy(request: web.Request) -> web.StreamResponse:
         return await (puller.handle_copy if webdav.is_pull(request) else webdav.handle_move_or_copy)(request)
@@ -85,6 +92,7 @@ def _create_runner(gateway: GatewayConfig, users: Users, store: StageRequestStor
     middlewares = [_report_errors, users.authenticate_request, users.job_reads.track_request, users.admit_request]
     application = web.Application(middlewares=middlewares, client_max_size=tape_api.MAX_BODY_SIZE)
     application.add_routes(tape_api.TapeApi(gateway.site, store).routes)
+    application.router.add_post(get_request_path(GetRelease()), _get_release)
     for method, handler in file_handlers.items():
         application.router.add_route(method, "/{path:.*}", require_waiting_client(handler))
     return web.AppRunner(

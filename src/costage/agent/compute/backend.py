@@ -3,7 +3,6 @@ cancels pilots.
 """
 
 import math
-import sys
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Protocol
@@ -12,6 +11,7 @@ import msgspec
 
 from costage.agent.compute.accounts import Account
 from costage.model.config import AbsolutePath, Section
+from costage.model.imports import LINKED_PYTHON
 from costage.model.jobs import BackendWait, JobState
 from costage.protocol.pilot_api import REFUSED_EXIT_STATUS, UNREACHABLE_EXIT_STATUS
 
@@ -19,7 +19,7 @@ SUSPENDED_CODE = "suspended"
 
 
 class BackendOptions(Section, frozen=True, kw_only=True):
-    python: str = sys.executable
+    python: str = LINKED_PYTHON
     """An interpreter on the compute nodes that has costage installed, and that every submitter's account can run."""
     job_directory: AbsolutePath | None = None
     """The agent's journals of attempts, with their logs; defaults to `jobs` in its data directory."""

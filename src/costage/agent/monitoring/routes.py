@@ -16,6 +16,7 @@ from costage.agent.attempts import AttemptGate
 from costage.agent.monitoring.metrics import format_metrics
 from costage.agent.monitoring.page import PAGE_LENGTH, RELOAD_SCRIPT, JobPage, render_job_page, render_page
 from costage.agent.monitoring.problems import describe_endangered_outputs, is_voting, list_problems, select_servers
+from costage.agent.monitoring.releases import collect_releases
 from costage.agent.monitoring.snapshot import COLLECT_TIMEOUT, Snapshot, collect_snapshot, get_if_available
 from costage.model.config import ClusterConfig
 from costage.model.errors import (
@@ -27,6 +28,7 @@ from costage.model.errors import (
 )
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
+from costage.model.records import ServerState
 from costage.protocol.job_api import GetJob, ListJobs
 from costage.protocol.monitoring_api import GetHealth, Health
 from costage.protocol.rpc_async import BrokerClient
@@ -72,7 +74,14 @@ class Monitor:
 
     async def get_health(self, identity: Identity, request: GetHealth) -> Health:
         identity.require_admin()
-        snapshot = await self._collect_snapshot()
+        snapshot, releases = await asyncio.gather(
+            self._collect_snapshot(), collect_releases(self._get_config(), self._follower.peers.client)
+        )
+        state = self._follower.state
+        reported = {name: each for _, site in snapshot.list_telemetry() for name, each in site.server_releases.items()}
+        for name in request.server_names:
+            if name not in state.servers or state.servers[name].state is not ServerState.LOST:
+                releases[name] = reported.get(name)
         problems = list_problems(snapshot, request.server_names)
         warnings = [problem.message for problem in problems if not problem.is_notice]
         notices = tuple(problem.message for problem in problems if problem.is_notice)
@@ -86,7 +95,7 @@ class Monitor:
             warnings += describe_endangered_outputs(status)
             status = replace(status, servers=select_servers(status, set(request.server_names)))
         counts = {role: (sum(values), len(values)) for role, values in results.items()}
-        return Health(self._follower.process.site, status, counts, warnings, notices)
+        return Health(self._follower.process.site, status, counts, warnings, notices, state.cluster_version, releases)
 
     async def _authenticate_request(self, request: web.Request) -> str:
         """Return the caller's token: a bearer token or, since browsers send no other kind, a Basic password."""

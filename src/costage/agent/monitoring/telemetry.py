@@ -87,4 +87,5 @@ class SiteMeter:
             busy_fractions=self._compute_rates(lambda name, status: {name: status.busy_time}),
             host_warnings=list(self._check_host()),
             is_following=self._is_following(),
+            server_releases={name: status.release for name, status in statuses.items()},
         )

@@ -1,12 +1,12 @@
 """The files that each role needs on its host."""
 
 import shlex
-import sys
 from importlib import resources
 from pathlib import Path
 
 from costage.model.config import ClusterConfig, ProcessConfig, split_address
 from costage.model.errors import UsageError
+from costage.model.imports import LINKED_PYTHON
 from costage.model.roles import get_roles
 from costage.protocol import tls
 
@@ -43,7 +43,7 @@ def _quote_unit_argument(argument: object) -> str:
 
 
 def format_unit(role: str, process: ProcessConfig, config_path: Path, service_account: str) -> str:
-    arguments = [sys.executable, "-I", "-m", "costage", "serve", role, "--config", config_path, "--name", process.name]
+    arguments = [LINKED_PYTHON, "-I", "-m", "costage", "serve", role, "--config", config_path, "--name", process.name]
     template = resources.files(__package__).joinpath("costage.service.in").read_text()
     return template.format(
         role=role,

@@ -1,6 +1,7 @@
 """`costage admin status`"""
 
 import time
+from collections import defaultdict
 from pathlib import Path
 
 import click
@@ -18,7 +19,7 @@ from costage.protocol.monitoring_api import GetHealth, Health
 _FAILOVER_TIMEOUT = 8.0
 
 
-def _fetch_health(session: Session) -> Health:
+def fetch_health(session: Session) -> Health:
     """An agent that reaches no active broker may be cut off, or have asked during a failover, so ask the others too."""
     request = GetHealth(tuple(server.name for server in session.config.servers))
     health = session.call(request)
@@ -45,15 +46,31 @@ def _print_sites(status: ClusterStatus) -> None:
     click.echo()
 
 
+def _describe_releases(health: Health) -> dict[str, str]:
+    names = defaultdict(list)
+    for name, release in health.releases.items():
+        if release:
+            names[release].append(name)
+    version = str(health.cluster_version)
+    if names and min(release.latest_version for release in names) > health.cluster_version:
+        version += "; finish the upgrade with `costage admin upgrade`"
+    fields = {"cluster version": version}
+    for release, each in names.items():
+        label = f"release {release.name}" + f" (version {release.latest_version})" * (len(names) > 1)
+        fields[label] = ", ".join(each) if len(names) > 1 else f"all {len(each)} services that answer"
+    return fields
+
+
 @click.command("status")
 @add_config_option
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 def command(config_path: Path, as_json: bool) -> int:
     """Show the cluster's health, and the cause of each problem. The exit status is 1 if there is a warning."""
     session = open_admin_session(config_path)
-    health = _fetch_health(session)
+    health = fetch_health(session)
     if as_json:
         fields = msgspec.structs.asdict(health.status) if health.status else {}
+        fields |= {"cluster_version": health.cluster_version, "releases": health.releases}
         print_json(
             fields | {"processes": health.process_counts, "warnings": health.warnings, "notices": health.notices}
         )
@@ -64,6 +81,7 @@ def command(config_path: Path, as_json: bool) -> int:
         jobs = ", ".join(f"{count} {state}" for state, count in status.job_counts.items() if count) or "none"
         fields |= {"pending recalls": status.pending_recall_count, "jobs": jobs, "broker epoch": status.epoch}
         fields["banned users"] = ", ".join(policy.user for policy in status.user_policies if policy.ban_reason)
+    fields |= _describe_releases(health)
     print_fields(fields | {"seen from": health.site, "status page": session.get_status_page_url()})
     for notice in health.notices:
         click.echo(f"notice: {notice}")
