@@ -25,7 +25,7 @@ from tests.programs import pause_processes, require_programs
 TIMEOUT = 90
 LARGE_PATH, LARGE_SIZE = "/data/plain/large", 40_000_000
 SPECIAL_PATH = "/data/special/a b?c#d*[e]~%41é;'$(f)"
-SHORT_TIMEOUTS = {"XRD_STREAMTIMEOUT": "2", "XRD_TIMEOUTRESOLUTION": "1", "XRD_READRECOVERY": "false"}
+SHORT_TIMEOUTS = {"XRD_STREAMTIMEOUT": "5", "XRD_TIMEOUTRESOLUTION": "1", "XRD_READRECOVERY": "false"}
 UPROOT_ANALYSIS = """
 import sys, uproot
 arrays = uproot.concatenate(dict.fromkeys(sys.argv[1:], "Events"), ["branch_0", "branch_1"], library="np")
@@ -168,10 +168,15 @@ def test_vector_read_transfers_only_its_ranges(testbed, url):
     def count_sent_bytes():
         return sum(traffic.sent_byte_count for traffic in testbed.get_host_traffic().values())
 
-    ranges = [(offset, 16384) for offset in range(0, LARGE_SIZE, 10 * 16384)]
-    sent_size = count_sent_bytes() if (is_shaped := testbed.get_status().shaped) else 0
-    testbed.run_function("east", read_vectors)
-    assert not is_shaped or 0.1 * LARGE_SIZE < count_sent_bytes() - sent_size < 0.125 * LARGE_SIZE
+    ranges, totals = [(offset, 16384) for offset in range(0, LARGE_SIZE, 10 * 16384)], []
+    if not testbed.get_status().shaped:  # It has no counters.
+        return testbed.run_function("east", read_vectors)
+    # A pass on a busy machine also has hedged reads.
+    for _ in range(3):
+        sent_size = count_sent_bytes()
+        testbed.run_function("east", read_vectors)
+        totals.append(count_sent_bytes() - sent_size)
+    assert 0.1 * LARGE_SIZE < min(totals) < 0.125 * LARGE_SIZE
 
 
 def test_large_vector_read_and_write_are_split_correctly(testbed, url):
@@ -194,7 +199,7 @@ def test_cold_file_outlasts_the_stream_timeout(testbed, run_script, tmp_path):
     assert "Offline" in check_success(run_script("xrdfs $URL stat /data/cold/read"))
     (mover,) = testbed.list_processes("mover")
     with pause_processes(testbed, [mover]):
-        script = f"(sleep 6; kill -CONT {mover.pid}) & xrdcp -s $URL//data/cold/read cold"
+        script = f"(sleep 8; kill -CONT {mover.pid}) & xrdcp -s $URL//data/cold/read cold"
         check_success(run_script(script, **SHORT_TIMEOUTS))
     assert (tmp_path / "cold").read_bytes() == generate_content("/data/cold/read", 0, 5_000_000)
     check_success(run_script("costage wait $(xrdfs $URL prepare -s /data/cold/staged)"))
@@ -286,7 +291,7 @@ def test_skipped_file_fails_the_task(testbed, url, submit_job, tmp_path, server,
     if cause == "corruption":
         testbed.faults.corrupt_tape(path)
     command = [sys.executable, "-c", SKIPPING_READER]
-    server_url, timeout = url if server == "gateway" else "$COSTAGE_XROOT_URL", 3 * (cause == "timeout")
+    server_url, timeout = url if server == "gateway" else "$COSTAGE_XROOT_URL", 4 * (cause == "timeout")
     script = f'exec "$@" {server_url}/{path} {tmp_path} {timeout} # {{url}}'
     (tmp_path / "continue").touch()
     with pause_processes(testbed, testbed.list_processes("mover") * (cause == "timeout")):

@@ -3,9 +3,13 @@
 import asyncio
 import contextlib
 import io
+import os
 import socket
 import struct
+import subprocess
+import sys
 import threading
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -107,6 +111,9 @@ class FakeInput:
         self.session.before_read(offset)
         return [CONTENT[offset : offset + length]]
 
+    def read_ranges(self, ranges):
+        return [self.pread_chunks(*each)[0] for each in ranges]
+
     def close(self):
         pass
 
@@ -207,11 +214,40 @@ async def test_stall_within_a_reply_sends_keepalives_and_consecutive_reads_stay_
     data, final_count = b"", 0
     while final_count < 2:
         status, body = await receive_reply(reader)
-        if (status, body) == (Status.PARTIAL, b""):
+        if status == Status.WAIT_FOR_RESPONSE and data:
             may_continue.set()
         data += body * (status != Status.WAIT_FOR_RESPONSE)
         final_count += status == Status.OK
     assert (data == CONTENT, offsets, caller.failures) == (True, [0, 2 << 20, 3 << 20], [])
+
+
+async def test_real_client_outlasts_its_stream_timeout_in_the_middle_of_a_reply(monkeypatch):
+    async def serve_client():
+        loop = asyncio.get_running_loop()
+        await connection.perform_handshake(accepted := (await loop.sock_accept(listener))[0], requires_tls=False)
+        protocol = connection.XrootConnection("host:1", caller)
+        await loop.connect_accepted_socket(lambda: protocol, accepted)
+        await protocol.finished
+
+    source = """
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from XRootD import client
+
+(file := client.File()).open(sys.argv[1], client.flags.OpenFlags.READ)
+vector_read = ThreadPoolExecutor().submit(file.vector_read, [(0, 2_000_000), (2 << 20, 2_000_000)])
+sys.stdout.buffer.write(file.read(0, 10**7)[1] + b"".join(chunk.buffer for chunk in vector_read.result()[1]))"""
+    monkeypatch.setattr(files, "InputFile", FakeInput)
+    monkeypatch.setattr(files, "_VECTOR_BATCH_SIZE", 1)
+    monkeypatch.setattr(connection, "KEEPALIVE_INTERVAL", 0.1)
+    (caller := FakeCaller()).client.session.before_read = lambda offset: time.sleep(6 * (offset == 2 << 20))
+    timeouts = {"XRD_STREAMTIMEOUT": "4", "XRD_TIMEOUTRESOLUTION": "1", "XRD_READRECOVERY": "false"}
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setblocking(False)
+        arguments = sys.executable, "-c", source, f"root://127.0.0.1:{listener.getsockname()[1]}//data/a"
+        process = await asyncio.create_subprocess_exec(*arguments, stdout=subprocess.PIPE, env=os.environ | timeouts)
+        (output, _), _ = await asyncio.gather(process.communicate(), serve_client())
+    assert (output == CONTENT + CONTENT[:2_000_000] + CONTENT[2 << 20 :][:2_000_000], caller.failures) == (True, [])
 
 
 async def test_refused_reads_are_failures(connect):

@@ -21,7 +21,7 @@ LOGIN_TIMEOUT = 60.0
 KEEPALIVE_INTERVAL = 1.0
 _ANNOUNCED_WAIT_TIME = 30
 """The client suspends its stream timeout for this long. A longer time would hide a dead server from it."""
-_MAX_RUNNING_COUNT = 16
+_MAX_RUNNING_COUNT = 64
 _MAX_PENDING_COUNT = 256
 _MAX_PENDING_SIZE = 8 << 20
 
@@ -66,7 +66,6 @@ class _Call:
     waiting_since: float | None
     """When the client began to wait for the next part of the reply. None while the server waits for the client."""
     is_deferred: bool = False
-    has_replied: bool = False
 
     @property
     def handle(self) -> int | None:
@@ -220,7 +219,10 @@ class XrootConnection(asyncio.Protocol):
             self._keepalive_timer = asyncio.get_running_loop().call_later(KEEPALIVE_INTERVAL, self._send_keepalive)
 
     def _send_keepalive(self) -> None:
-        """One message restarts the stream timeout of all requests. It does not extend a request's own timeout."""
+        """One message restarts the stream timeout of all requests. It does not extend a request's own timeout.
+
+        It also serves between two parts of a reply, since XRootD's client rejects an empty part of a vector read.
+        """
         self._keepalive_timer = None
         if not self._calls or self._is_closed:
             return
@@ -228,17 +230,13 @@ class XrootConnection(asyncio.Protocol):
         now = time.monotonic()
         for call in self._calls if self._can_send.is_set() else ():
             if call.waiting_since and now - call.waiting_since >= KEEPALIVE_INTERVAL / 2 and _has_reply(call.request):
-                if call.has_replied:
-                    self._send_reply(call, Reply(status=Status.PARTIAL))
-                else:
-                    self._transport.write(
-                        *replies.build_wait_reply(_ANNOUNCED_WAIT_TIME).encode_message(call.stream_id)
-                    )
-                    call.is_deferred = True
+                self._transport.writelines(
+                    replies.build_wait_reply(_ANNOUNCED_WAIT_TIME).encode_message(call.stream_id)
+                )
+                call.is_deferred = True
                 return
 
     def _send_reply(self, call: _Call, reply: Reply) -> None:
-        call.has_replied = True
         if _has_reply(call.request) and not self._transport.is_closing():
             self._transport.writelines(reply.encode_message(call.stream_id, is_deferred=call.is_deferred))
 
