@@ -257,3 +257,11 @@ def test_best_effort_recalls_leave_half_of_the_cache_to_jobs(create_model):
     estimates = request_files(model, range(70))
     assert "from tape" in estimates[0].wait_reason and "50% of a cache" in estimates[-1].wait_reason
     model.run_job("/data/b")
+
+
+@pytest.mark.parametrize(("surplus_age", "first_id"), [(20, 1), (30, 0)])
+def test_recently_used_second_replica_outlasts_a_much_older_last_one(create_model, surplus_age, first_id):
+    model = create_model({"a": 2})
+    for site, file_id, age in (("east", 0, surplus_age), ("west", 0, surplus_age), ("east", 1, 100)):
+        model.fill_cache(site, [file_id], age)
+    assert model.core.scheduler.cache.order.list_candidates(model.now, "east").file_ids[0] == first_id

@@ -15,12 +15,15 @@ SCAN_CHUNK_LENGTH = 1 << 16
 _MIN_POOL_LENGTH = 2048
 _POOL_JOB_COUNT = 4
 """A site's pool has the space for this many of the largest waiting job."""
+_SURPLUS_AGE_FACTOR = 4
+"""A fill costs less than a recall, but the second replicas of popular files spare fills and spread their readers."""
 
 
 class Tier(enum.IntEnum):
     """Lower tiers are evicted first. A replica is surplus while another one is reachable and not being drained."""
 
     SURPLUS = 0
+    """These and the next tier leave in one order, by age, with `_SURPLUS_AGE_FACTOR`."""
     LAST = 1
     EXPIRING = 2
     """A retained last replica whose recall window ends soon."""
@@ -177,6 +180,10 @@ class EvictionOrder:
         is_last = (tiers != Tier.SURPLUS) & (tiers != Tier.QUEUED_SURPLUS) & ~is_spooled
         deferrals = np.maximum(self._index.retention_ends[file_ids] - now, 0) * is_last
         use_times, urgencies = self._index.use_times[file_ids], self.get_urgencies(file_ids)
+        if (is_surplus := tiers == Tier.SURPLUS).any():
+            is_whole = self._index.sealed[file_ids] & self._index.site_bits[site] > 0
+            aged_times = np.where(is_whole, now - _SURPLUS_AGE_FACTOR * np.maximum(now - use_times, 0), -math.inf)
+            use_times, tiers = np.where(is_surplus, aged_times, use_times), np.where(is_surplus, Tier.LAST, tiers)
         # The files of a dataset share their use time and have adjacent ids, so whole datasets leave together.
         order = np.lexsort((use_times, deferrals, use_times > now, urgencies, deferrals > 0, tiers))
         urgencies = np.where(tiers == Tier.QUEUED_LAST, urgencies, -1)
