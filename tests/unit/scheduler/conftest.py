@@ -27,10 +27,10 @@ class CheckedModel(ClusterModel):
             worker_count = sum(run.count_workers() for run in site.runs.values())
             assert worker_count <= self.config.get_site(site.name).slots
 
-    def submit(self, dataset, *, runtime=5.0, user="demo", **fields):
+    def submit(self, dataset, *, runtime=5.0, user="demo", command=("true",), **fields):
         fields = {"site": "east", "worker_count": 10, "rate": 10e6, "time_limit": 2 * runtime} | fields
         datasets = (dataset,) if isinstance(dataset, str) else dataset
-        return self.submit_job(JobSpec(datasets, ("true",), **fields), runtime, user).id
+        return self.submit_job(JobSpec(datasets, command, **fields), runtime, user).id
 
     def get_job(self, job_id):
         return self.call(GetJob(str(job_id)))

@@ -203,7 +203,9 @@ def test_job_whose_fills_wait_behind_others_keeps_its_turn(create_model):
         ({"files_per_task": 1, "runtime": 5}, 1, True),
         ({"runtime": 5, "time_limit": 15}, 1, False),
         ({"runtime": 50, "rate": 2e6}, 1, True),
-        ({"runtime": 50, "rate": 2e6}, 4, False),
+        ({"runtime": 50, "rate": 2e6}, 4, True),
+        ({"runtime": 50, "rate": 2e6, "command": ("cat", "{files}")}, 4, False),
+        ({"runtime": 50, "rate": 2e6, "read_fraction": 0.25}, 4, False),
     ],
 )
 def test_sparse_and_short_jobs_wait_for_local_space(create_model, fields, disk_factor, is_remote):

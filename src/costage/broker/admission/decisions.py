@@ -29,6 +29,7 @@ from costage.broker.jobs.reasons import WaitCause, WaitReason, describe_silence
 from costage.broker.jobs.runtimes import RuntimePredictor
 from costage.broker.storage.quotas import find_output_shortage
 from costage.model.jobs import Job, JobKind
+from costage.model.shares import needs_mount
 from costage.model.tasks import count_tasks
 
 _ADMISSION_LEAD = 4.0
@@ -170,6 +171,8 @@ class Decider:
         is_remote, is_first = proposal.sources != self.index.site_bits[site], ~job_input.is_read_later
         if (
             is_remote.any()
+            # Only the mount moves a scan's whole span over the link, so no other job waits on a guess.
+            and (self.costs.get_known_cost(job) or needs_mount(job.spec.command))
             and self.costs.may_be_sparse(job, site)
             and self._may_wait_for_local_space(job, site, job.total_size)
             and self.space.fits_site(job_input, site)
