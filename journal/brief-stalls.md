@@ -52,5 +52,22 @@ A coordinator writes at 60% of its server's rate, which is 96 MB/s of a file. Tw
 
 **Beside scans these fills are still slow.** From a site with 64 buffers a disk, they took 11 to 22 s, where a fill of equal widths takes 2. The scans held the buffers, the median run of a fill waited 0.5 s
 and one in four waited 2 s, and each stripe needs eight of them. Twenty repairs competed for the same buffers, so a site now rebuilds one large file for every three servers.
-Letting other work start while scans have 0.12 instead of 0.24 s to spare shortened a write's simulated wait by up to 28%, and was not kept without a real run.
-The remedy to try is for each server to fetch its own data blocks, as with equal widths.
+
+We reproduced that with a source site whose disks were 60 to 70% busy with scans and sequential readers, and switched the variants within one testbed.
+Other work yielded while the announced runs had less than 0.24 s to spare. Runs that lack buffers seldom have that much, so a fill got little more than its one turn in 16.
+
+| Seconds for one file; for three | 14 readers | 16 readers, two phases each |
+| --- | --- | --- |
+| A margin of 0.24 s | 7.1; 7.9 | 9.1, 10.5; 11.2, 16.8 |
+| **0.12 s** | 4.0; 7.5 | 5.1, 4.1; 7.7, 10.3 |
+| 0.06 s | | 5.0; 9.0 (one phase) |
+| 0.24 s, and the coordinator requests 32 blocks at once, with their load | 5.0; 7.3 | |
+| 0.12 s, and 32 or 24 blocks at once | 3.6, 3.7; 6.1, 5.6 | |
+
+No reader waited over 1.1% in either run. In simulation, the slowest scans of five cases waited 4.05% with the old margin and 4.01% with the new one.
+The batches free a source's buffers at once. They were not kept, because 48 MiB would queue in front of the coordinator's own read requests, and the runs get shorter.
+
+## The rebuild's rate
+
+`disks rebuild --disk-count 15 --disks-per-host 3 --file-count 15` gave 39 and 38 MB/s, against 43 to 45 before: scheduled merges sync once for each run. Each of the two
+destination disks spent 13 s of 32 on merges, 4.5 s on the first write and 12 s on its readers. **Only an append in place can approach 150 MB/s.**
