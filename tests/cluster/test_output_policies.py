@@ -1,11 +1,12 @@
-"""Group directories and `output_lifetime`, as users see them."""
+"""Group directories, `output_lifetime` and accounting, as users and operators see them."""
 
 import json
+from collections import Counter
 
 import pytest
 
 from costage.model.identity import Identity
-from costage.testbed import Server, Site, Tape, Topology, User, wait_until
+from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, User, wait_until
 
 LIFETIME = 12
 
@@ -14,7 +15,9 @@ LIFETIME = 12
 def topology():
     sites = tuple(Site(name, slots=1, servers=(Server(count=2),)) for name in ("east", "west"))
     options = {"output_lifetime": f"{LIFETIME}s"}
-    return Topology(sites=sites, tape=Tape(drives=1), users=(User("demo"), User("other")), config_overrides=options)
+    return Topology(
+        sites=sites, tape=Tape(drives=1), users=(User("demo"), User("other"), User("ada")), config_overrides=options
+    )
 
 
 def test_job_saves_in_its_groups_directory_and_the_output_expires_after_a_notice(testbed, tmp_path):
@@ -39,3 +42,35 @@ def test_job_saves_in_its_groups_directory_and_the_output_expires_after_a_notice
     entry = json.loads(result.stdout[result.stdout.index("{") :])
     assert entry["expires_at"] >= entry["saved_at"] + LIFETIME
     wait_until(lambda: not run_costage("demo", "ls", "/outputs/higgs").stdout, timeout=60)
+
+
+def test_operator_sees_each_file_read_and_saved_once_also_after_an_agents_crash(testbed, tmp_path):
+    def run_usage(*arguments, user="admin", check=True):
+        command = ["costage", "admin", "usage", "--user", "ada", "--json", *arguments]
+        return testbed.run_command("east", command, user=user, check=check)
+
+    size = 3 * 2**20 + 5
+    testbed.archive_files([ArchiveFile("/data/input", size)])
+    script = 'echo 42 | costage put - "$0" && costage cat "$0" && costage rm "$0"'
+    script += " && costage run /data/input --output copy -- sh -c 'costage cat /data/input > copy'"
+    testbed.run_command("east", ["sh", "-c", script, "/outputs/ada/a b"], user="ada", cwd=tmp_path, check=True)
+    records = list(map(json.loads, run_usage("--files").stdout.splitlines()))
+    job_id = next(record["job_id"] for record in records if record["path"].endswith("/copy"))
+    sizes = Counter()
+    for record in records:
+        sizes[record["action"], record["job_id"], record["path"]] += record["size"]
+    assert (
+        sizes["save", None, "/outputs/ada/a b"] == 3 and sizes["save", job_id, f"/outputs/ada/{job_id}/0/copy"] == size
+    )
+    # A reader may fetch a late block a second time.
+    assert sizes["read", None, "/outputs/ada/a b"] >= 3 and sizes["read", job_id, "/data/input"] >= size
+    (totals,) = json.loads(run_usage().stdout)
+    assert totals["read_size"] == sum(record["size"] for record in records if record["action"] == "read")
+    assert totals["saved_file_count"] == sum(record["action"] == "save" for record in records)
+    (agent,) = testbed.list_processes("agent", "east")
+    testbed.faults.kill_process(agent.name)
+    testbed.faults.restart_process(agent.name)
+    testbed.wait_until_ready()
+    assert json.loads(run_usage("--since", "2020-01-01").stdout) == [totals]
+    assert json.loads(run_usage("--since", "2200-01-01").stdout)[0]["read_size"] == 0
+    assert run_usage("--since", "yesterday", check=False).returncode == 2

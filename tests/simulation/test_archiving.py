@@ -50,7 +50,8 @@ def test_outputs_stay_durable_until_all_are_on_tape_and_are_then_evicted_and_rec
             call_broker(cluster, request)
     assert wait_for_end(cluster).state == "completed"
     assert sorted(cluster.tape.upload_paths) == [f"{DESTINATION}/{name}" for name in NAMES]
-    assert not cluster.state.outputs and not cluster.state.tape_writes
+    assert not cluster.state.outputs
+    advance_until(cluster, lambda: not cluster.state.tape_writes)
     read_file(cluster, "east", f"{DESTINATION}/a")
     assert not cluster.event_counts["tape read"]
     file_id = cluster.catalog.get_file(f"{DESTINATION}/b/c").file_id

@@ -34,6 +34,7 @@ UNGUARDED_REQUESTS = {
         "WatchReservation",
     },
     "repeats bytes of an append-only file, which are compared with its copy": {"CopyJournals"},
+    "only brings the accounting up to date": {"GetUsageTotals", "ListFileUsage"},
     "only delays a deletion": {"RenewLeases"},
     "is verified against the disk": {"ReportCorruption"},
     "sets a rate that the next request replaces": {"AllocateSendRates"},

@@ -19,6 +19,7 @@ from costage.agent.leases import LeaseKeeper
 from costage.agent.lookups import PEER_TIMEOUT, LookupService
 from costage.agent.monitoring.routes import Monitor
 from costage.agent.monitoring.telemetry import SiteMeter
+from costage.agent.monitoring.usage import UsageRecorder
 from costage.agent.read_leases import ReadLeases
 from costage.agent.readers import ReservationReaders
 from costage.agent.reporter import Reporter
@@ -32,7 +33,7 @@ from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState
 from costage.model.records import Output
-from costage.protocol import admin_api, job_api, stage_api, tape_api, upload_api, user_api
+from costage.protocol import admin_api, job_api, stage_api, tape_api, upload_api, usage_api, user_api
 from costage.protocol.capabilities import RequestClass, load_authority
 from costage.protocol.conditions import Revision
 from costage.protocol.monitoring_api import GetHealth, GetSiteTelemetry
@@ -108,6 +109,7 @@ class AgentService:
         self._meter = SiteMeter(
             config, process, self._reconciler, self._jobs.job_rates, lambda: self._follower.is_etcd_reachable
         )
+        self._usage = UsageRecorder(config, process, follower, self._pool, self._reconciler.find_file_id)
         monitor = Monitor(lambda: self._jobs.config, follower, self._broker, gate)
         self._follower = follower
         self._handlers: dict[type, RequestHandler] = {
@@ -121,6 +123,8 @@ class AgentService:
             GetIdentity: lambda identity, request: asyncio.sleep(0, identity),
             GetRevision: self._fetch_revision,
             GetSiteTelemetry: self._meter.get_telemetry,
+            usage_api.GetUsageTotals: self._usage.get_totals,
+            usage_api.ListFileUsage: self._usage.list_records,
             user_api.StatPath: lookups.stat_path,
             user_api.StatPaths: functools.partial(stat_paths, lookups.stat_path),
             user_api.ListDirectory: lookups.list_directory,
@@ -192,6 +196,7 @@ class AgentService:
                     self._storage,
                     self._reporter,
                     self._meter,
+                    self._usage,
                     self._uploads,
                     self._small_outputs,
                     self._leases,

@@ -32,9 +32,8 @@ from costage.protocol.conditions import ChangeTracker, Condition, Revision
 from costage.protocol.log_archive import ArchiveRequest
 
 _logger = logging.getLogger(__name__)
-_decoder: msgspec.msgpack.Decoder[block_admin.ManagementRequest | ArchiveRequest] = msgspec.msgpack.Decoder(
-    block_admin.ManagementRequest | ArchiveRequest
-)
+_Request = block_admin.ManagementRequest | block_admin.TakeReadCounts
+_decoder: msgspec.msgpack.Decoder[_Request | ArchiveRequest] = msgspec.msgpack.Decoder(_Request | ArchiveRequest)
 
 
 class Manager:
@@ -62,12 +61,14 @@ class Manager:
             reply = await self._disk.run(self._archive.handle_request, request, len(self._store.inventory))
         return msgspec.msgpack.encode(reply)
 
-    async def _execute_request(self, request: block_admin.ManagementRequest) -> object:
+    async def _execute_request(self, request: _Request) -> object:
         match request:
             case block_admin.GetStatus(damage_cursor, job_limits):
                 if job_limits:
                     self._set_job_limits(job_limits)
                 return self._get_status(damage_cursor)
+            case block_admin.TakeReadCounts(recorded_id):
+                return self._dispatcher.read_counts.take_batch(recorded_id)
             case block_admin.ListInventory(after_key):
                 keys = await self._disk.run(self._store.inventory.list_keys, after_key, MAX_PIECES_PER_REQUEST)
                 await self._record_observation(keys)

@@ -10,6 +10,7 @@ from costage.broker.context import BrokerContext
 from costage.model.identity import Identity
 from costage.model.records import ExpiryNotice, Output, Replica, ReplicaState
 from costage.model.state import Change
+from costage.model.tape_writes import TapeRequest
 from costage.model.units import format_size
 from costage.protocol.rpc_base import ChangeRequest, Request, current_request_id
 
@@ -43,6 +44,9 @@ class AuditLog:
     def _observe_change(self, old: Change | None, new: Change | None) -> None:
         if isinstance(new, Replica) and new.state is ReplicaState.DELETING and old != new:
             self._replicas[new.site].append(new)
+        elif isinstance(new, TapeRequest) and new.state.is_final:
+            fields = {"action": "archive_outputs", "parameters": msgspec.to_builtins(new)}
+            self._entries.append((f"archiving {new.source} as {new.destination} has ended: {new.state}", fields))
         elif isinstance(new, ExpiryNotice):
             self._entries.append((new.describe_expiry(), {"action": "expiry_notice", **msgspec.structs.asdict(new)}))
 

@@ -131,6 +131,18 @@ class GetStatus(_Request, frozen=True):
     """Replaces the server's limits, unless it is None."""
 
 
+class ReadCountBatch(msgspec.Struct, frozen=True):
+    batch_id: int
+    counts: list[tuple[str, int | None, int, int]]
+    """The user, the job id, the content id and the bytes sent."""
+
+
+class TakeReadCounts(_Request, frozen=True):
+    """The server repeats its latest batch unless that has `recorded_id`."""
+
+    recorded_id: int
+
+
 class ListInventory(_Request, frozen=True):
     after_key: PieceKey | None = None
 

@@ -42,6 +42,9 @@ class ServerAdmin:
         """`damage_cursor` comes from the previous status, of any `inventory_id`."""
         return await self._send_request(block_admin.GetStatus(damage_cursor, job_limits), block_admin.ServerStatus)
 
+    async def take_read_counts(self, recorded_id: int) -> block_admin.ReadCountBatch:
+        return await self._send_request(block_admin.TakeReadCounts(recorded_id), block_admin.ReadCountBatch)
+
     async def list_inventory(self, after_key: PieceKey | None = None) -> block_admin.InventoryPage:
         return await self._send_request(block_admin.ListInventory(after_key), block_admin.InventoryPage)
 
@@ -77,7 +80,9 @@ class ServerAdmin:
     async def set_link_rates(self, rates: Mapping[str, float]) -> None:
         await self._send_request(block_admin.SetLinkRates(dict(rates)), type(None))
 
-    async def _send_request(self, request: block_admin.ManagementRequest, reply_type: type[_Reply]) -> _Reply:
+    async def _send_request(
+        self, request: block_admin.ManagementRequest | block_admin.TakeReadCounts, reply_type: type[_Reply]
+    ) -> _Reply:
         connection = self._pool.get_connection(self._server, _STREAM_INDEX)
         reply = await connection.send_request(Operation.MANAGE, [msgspec.msgpack.encode(request)])
         return msgspec.msgpack.decode(reply, type=reply_type)

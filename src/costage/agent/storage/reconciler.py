@@ -49,6 +49,7 @@ class StorageReconciler:
         self._site = site
         self._state = state
         self._index = index = SiteReplicaIndex(site, state)
+        self.find_file_id = index.find_file_id
         self._calls = calls = CallTable()
         self._servers = ServerIndex(state)
         self._poller = poller = ServerPoller(site, state, calls, self._handle_poll)

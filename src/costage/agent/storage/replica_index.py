@@ -41,6 +41,10 @@ class SiteReplicaIndex:
     def get_replica(self, file_id: int) -> Replica | None:
         return self.state.files.get_replica(file_id, self.site)
 
+    def find_file_id(self, content_id: int) -> int | None:
+        replicas = filter(None, map(self.get_replica, self._contents.list_candidates(content_id)))
+        return next((replica.file_id for replica in replicas if replica.content_id == content_id), None)
+
     def find_replica(self, key: PieceKey) -> Replica | None:
         replicas = map(self.get_replica, self._contents.list_candidates(key.content_id))
         return next((replica for replica in replicas if replica and get_piece_key(replica) == key), None)

@@ -8,6 +8,7 @@ from typing import Protocol
 
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.network.channel import Channel
+from costage.blockserver.network.read_counts import ReadCounts
 from costage.blockserver.network.scheduler import Flow, Priority, ReadScheduler
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.block import SLOW_RATE_FRACTION
@@ -43,6 +44,7 @@ class Dispatcher:
         self.queued_bytes = [0] * len(RequestClass)
         """The requested bytes of unfinished replies, by request class."""
         self.queued_extent_count = 0
+        self.read_counts = ReadCounts()
         self.received_bytes: Counter[str] = Counter()
         """The bodies of requests other than reads, by the client's site."""
         self._configured_rate = self._measured_rate = self._service_rate = rate

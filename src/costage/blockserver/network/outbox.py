@@ -111,6 +111,7 @@ class Outbox:
             load = self._dispatcher.estimate_load(self.claims.request_class, reply.length)
             count = reply.send_data(self._disk, self.channel, limit, *load)
             if reply.is_finished:
+                self._dispatcher.read_counts.add_read(self.claims, reply.key.content_id, reply.data_length)
                 self._remove_read(reply)
         except BlockingIOError:
             self._wait_writable()

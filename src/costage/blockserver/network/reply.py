@@ -45,6 +45,7 @@ class ReadReply:
         "_refused_size",
         "_segments",
         "_tags_length",
+        "data_length",
         "deadline",
         "extents",
         "is_cached",
@@ -62,7 +63,7 @@ class ReadReply:
         self.request_id = request_id
         self.key = key
         self.extents = extents
-        self.length = length
+        self.length = self.data_length = length
         self.piece: PieceFile | None = None
         self.deadline = 0.0
         self.is_started = False
@@ -95,7 +96,7 @@ class ReadReply:
             self._locate_segments(piece)
         slots = self._find_slots(disk, piece)
         if not self.is_started:
-            data_length = self.length if self.extents else self._segments[0][2] - TAGS_SIZE
+            data_length = self.data_length = self.length if self.extents else self._segments[0][2] - TAGS_SIZE
             if channel.is_encrypted:
                 channel.fit_unsent_limit(self._tags_length + data_length)
             self._header = REPLY_HEADER.pack(

@@ -30,7 +30,7 @@ from costage.model.paths import (
     parse_job_output_path,
 )
 from costage.model.patterns import may_select_path
-from costage.model.records import Dataset, DiscardedResult, Output, ReplicaState, Upload
+from costage.model.records import Dataset, DiscardedResult, Output, Upload
 from costage.model.segments import JOB_HISTORY_RETENTION, SegmentKind
 from costage.model.tasks import count_tasks, encode_task_set, subtract_task_set
 from costage.protocol.upload_api import UploadSpec
@@ -187,18 +187,10 @@ class OutputNames:
             self._context.record_output_deletion(output, f"{identity.user} has replaced it")
             self._context.delete_replicas(output.file_id)
 
-    def release_archived_outputs(self, now: float, user: str, outputs: list[Output], cached_ids: set[int]) -> None:
-        """Remove the names of outputs that are on tape. The replicas of `cached_ids` stay, and become evictable."""
-        context = self._context
-        record_removed_results(context, now, Identity(user), outputs)
+    def remove_archived_names(self, now: float, user: str, outputs: list[Output]) -> None:
+        record_removed_results(self._context, now, Identity(user), outputs)
         for output in outputs:
-            context.remove_record(Output, output.path)
-            context.record_output_deletion(output, f"{user} has archived it")
-            if output.file_id not in cached_ids:
-                context.delete_replicas(output.file_id)
-            for replica in context.state.files.list_replicas(output.file_id):
-                if replica.is_durable and replica.state is not ReplicaState.DELETING:
-                    context.apply(replace(replica, is_durable=False))
+            self._context.remove_record(Output, output.path)
         self._record_discards(now, Identity(user), [output.path for output in outputs])
 
     def expire_outputs(self, now: float, outputs: list[Output]) -> None:

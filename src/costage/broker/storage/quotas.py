@@ -99,10 +99,8 @@ def find_output_shortage(context: BrokerContext, job: Job, reserved_sizes: Count
 
 def list_expiry_notices(context: BrokerContext, identity: Identity) -> tuple[ExpiryNotice, ...]:
     """Return those for the caller's own and its groups' directories; for an administrator, all."""
-    notices, own_paths = (
-        context.state.expiry_notices,
-        (f"{OUTPUT_ROOT}/{identity.user}", *(identity.group_directories or ())),
-    )
+    notices = context.state.expiry_notices
+    own_paths = f"{OUTPUT_ROOT}/{identity.user}", *(identity.group_directories or ())
     paths = notices.keys() if identity.is_admin else notices.keys() & map(get_top_directory, own_paths)
     return tuple(
         notice if identity.can_stat(notice.oldest_path) else replace(notice, oldest_path="a file that you cannot list")

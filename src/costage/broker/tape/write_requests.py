@@ -4,6 +4,8 @@ import math
 from collections import Counter
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.storage.outputs import OutputNames
 from costage.broker.tape.queue import TapeQueue
@@ -18,7 +20,7 @@ from costage.model.errors import (
 from costage.model.identity import Identity
 from costage.model.paths import OUTPUT_ROOT, SNAPSHOT_ROOT, is_output_path, is_within, list_ancestors, normalize_path
 from costage.model.placement import derive_request_key
-from costage.model.records import Output
+from costage.model.records import Output, ReplicaState
 from costage.model.segments import ArchiveFile, CatalogSegment, Segment, SegmentKind
 from costage.model.tape_writes import TapeRequest, TapeRequestState, TapeWrite
 from costage.protocol.tape_api import (
@@ -38,6 +40,7 @@ REQUEST_RETENTION = 30 * 86400.0
 IMPORT_PAUSE = 30.0
 """A publication would make a catalog import fail, so none follows a step of one for this long."""
 _EXPIRY_INTERVAL = 60.0
+_RELEASE_BATCH_SIZE = 100
 
 
 class Publication(NamedTuple):
@@ -192,8 +195,13 @@ class WriteRequests:
         if now < self.import_time + IMPORT_PAUSE:
             table.wait_reasons[request.request_id] = "it waits for the end of a catalog import"
             return None
+        found = self._context.namespace.find_outputs([write.source.file_id for write in writes])
+        outputs_by_key = {(output.path, output.content_id): output for output in found}
         for write in writes:
-            if not (output := table.confirm_source(now, write)):
+            output = outputs_by_key.get((write.source.path, write.source.content_id)) or table.confirm_source(
+                now, write
+            )
+            if not output:
                 return None
             outputs.append(output)
         if conflict := self._find_conflict(writes):
@@ -220,23 +228,38 @@ class WriteRequests:
         is_current = self._requests.get(request.request_id) == request
         if not is_current or self._prepare_publication(now, request) != publication:
             return
-        self._names.release_archived_outputs(now, request.user, outputs, set(segment.file_ids))
+        self._names.remove_archived_names(now, request.user, outputs)
+        for file_id in sorted({output.file_id for output in outputs}.difference(segment.file_ids)):
+            context.delete_replicas(file_id)
         if segment.files:
             index = state.next_segment_index
             context.apply(CatalogSegment(segment_id, state.next_file_id, len(segment.files), index, created_at=now))
         self._table.end_request(now, request.request_id, TapeRequestState.COMPLETED)
 
+    def _remove_write(self, write: TapeWrite) -> None:
+        """The replicas of a published file become evictable."""
+        context = self._context
+        if self._requests[write.request_id].state is TapeRequestState.COMPLETED:
+            for replica in context.state.files.list_replicas(write.source.file_id):
+                if replica.is_durable and replica.state is not ReplicaState.DELETING:
+                    context.apply(replace(replica, is_durable=False))
+        context.remove_record(TapeWrite, write.path)
+
     def _remove_request(self, request_id: int) -> None:
         for write in self._table.list_writes(request_id):
-            self._context.remove_record(TapeWrite, write.path)
+            self._remove_write(write)
         if request_id in self._requests:
             self._context.remove_record(TapeRequest, request_id)
 
     def handle_tick(self, now: float) -> None:
-        """Forget finished requests that are old, or beyond their user's limits."""
-        if now < self._next_expiry_time:
-            return
-        self._next_expiry_time = now + _EXPIRY_INTERVAL
+        for write in self._table.list_published_writes(_RELEASE_BATCH_SIZE):
+            self._remove_write(write)
+        if now >= self._next_expiry_time:
+            self._next_expiry_time = now + _EXPIRY_INTERVAL
+            self._forget_requests(now)
+
+    def _forget_requests(self, now: float) -> None:
+        """Remove the finished ones that are old, or beyond their user's limits."""
         request_counts, file_counts = Counter[str](), Counter[str]()
         finished = [(each.ended_at, each.request_id, each.user) for each in self._requests.values() if each.ended_at]
         for ended_at, request_id, user in sorted(finished, reverse=True):

@@ -1,5 +1,6 @@
 """Indexes the records of `costage archive`."""
 
+import itertools
 from collections import defaultdict
 
 from msgspec.structs import replace
@@ -46,6 +47,13 @@ class WriteTable:
         writes = self._writes.get(request_id, {})
         return [writes[path] for path in sorted(writes)]
 
+    def list_published_writes(self, limit: int) -> list[TapeWrite]:
+        requests = self._context.state.tape_requests
+        groups = (
+            each.values() for key, each in self._writes.items() if requests[key].state is TapeRequestState.COMPLETED
+        )
+        return list(itertools.islice(itertools.chain.from_iterable(groups), limit))
+
     def find_request(self, file_id: int) -> TapeRequest | None:
         """Return the unfinished request that has the output `file_id`."""
         request_ids = (self._context.state.tape_writes[path].request_id for path in self._paths.get(file_id, ()))
@@ -62,5 +70,5 @@ class WriteTable:
     def end_request(self, now: float, request_id: int, state: TapeRequestState, reason: str = "") -> None:
         self._context.apply(replace(self.active_requests[request_id], state=state, ended_at=now, reason=reason))
         for write in self.list_writes(request_id):
-            if state is TapeRequestState.COMPLETED or not write.movers:
+            if state is not TapeRequestState.COMPLETED and not write.movers:
                 self._context.remove_record(TapeWrite, write.path)
