@@ -69,7 +69,9 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
 | [large-inputs](large-inputs.md) | User commands on large inputs |
 | [log-archive](log-archive.md) | Archiving the control log on block servers |
+| [output-policies](output-policies.md) | Group directories and the lifetime of outputs |
 | [output-space](output-space.md) | Output space is booked at admission |
+| [outputs-on-tape](outputs-on-tape.md) | Moving outputs to tape |
 | [scan-admission](scan-admission.md) | Booking the span of scans |
 | [send-process](send-process.md) | The mover sends from a child process |
 | [server-memory](server-memory.md) | Why block servers were killed for their memory |
@@ -145,6 +147,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [pilot-start](pilot-start.md) | Where a pilot's start spends its CPU time, and why the target is missed |
 | [pilots](pilots.md) | One connection in place of the job directory; Slurm arrays |
 | [pooled-disks](pooled-disks.md) | Disk time from any site that has the files; why `--site any` missed its rate |
+| [usage-records](usage-records.md) | Accounting for reads and saves |
 | [whole-results-review](whole-results-review.md) | A second reading of the correctness fixes |
 | [worker-metering](worker-metering.md) | Measuring a worker's waiting |
 | [worker-results](worker-results.md) | When a worker's result is whole |

@@ -29,7 +29,7 @@ class TapeRestServer(ThreadingHTTPServer):
         self.unavailable_paths, self.truncated_paths, self.ranges = set(), set(), []
         self.supports_ranges, self.library, self.pending, self.lock = True, library, set(), threading.Lock()
         self.cancelled, self.missing_error = set(), "no such file"
-        self.buffered_paths, self.corrupt_upload_count, self.uploads = set(), 0, []
+        self.buffered_paths, self.corrupt_upload_count = set(), 0
         """An upload stays on the service's disks until a test clears `buffered_paths`."""
         self.intercept = lambda handler: False
         """Returns True after answering a request in place of the service."""
@@ -144,7 +144,7 @@ class _Handler(BaseHTTPRequestHandler):
     def handle_expect_100(self):
         """The door redirects an upload before it has the body."""
         if self.path.endswith("?transfer=a%2Fb"):
-            return super().handle_expect_100()
+            return self.wfile.write(b"HTTP/1.1 100 Continue\r\nConnection: Close\r\n\r\n")  # As XRootD sends it.
         self.close_connection = True
         if self.headers["Authorization"] != f"Bearer {self.server.token}":
             return self.send_body(403, b"no storage.create")
@@ -153,15 +153,19 @@ class _Handler(BaseHTTPRequestHandler):
     def store_file(self, path, body):
         """Like EOS, it ignores `Digest`, and replaces an existing file."""
         server = self.server
+        if len(body) < int(self.headers["Content-Length"]):
+            return self.send_body(400)
         if server.corrupt_upload_count > 0:
             server.corrupt_upload_count, body = server.corrupt_upload_count - 1, body[::-1]
         server.contents[path] = body
         server.buffered_paths.add(path)
-        server.uploads.append(path)
-        self.send_body(201)
+        return self.send_body(201)
 
     def change_name(self, path):
-        server, new_path = self.server, unquote(self.headers.get("Destination", "").removeprefix(self.server.url))
+        server, new_path = (
+            self.server,
+            self.headers.get("Destination", "").removeprefix(self.server.url),
+        )  # Like XRootD.
         if path not in server.contents or (new_path in server.contents and self.headers["Overwrite"] == "F"):
             return self.send_body(412 if path in server.contents else 404)
         content = server.contents.pop(path)
@@ -177,7 +181,7 @@ class _Handler(BaseHTTPRequestHandler):
         if self.path == "/.well-known/wlcg-tape-rest-api":
             endpoints = [{"uri": f"{server.url}/api/v0", "version": "v0.1"}, {"uri": server.endpoint, "version": "v1"}]
             self.send_body(200, json.dumps({"sitename": "mock", "endpoints": endpoints}).encode())
-        elif self.command == "PUT":
+        elif self.command == "PUT":  # Only an empty upload arrives at the door.
             self.store_file(unquote(self.path.removesuffix("?transfer=a%2Fb")), body)
         elif self.path.endswith("?transfer"):
             self.send_file(unquote(self.path.removesuffix("?transfer")))

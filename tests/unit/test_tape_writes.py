@@ -20,7 +20,7 @@ from costage.testbed.tape_content import generate_content
 from tests.tape_rest_server import TapeRestServer
 from tests.unit.test_drive_scheduler import CONFIG, EAST, create_order
 
-PATH = "/data/a b?#%é"
+PATH = "/data/W+jets,pt=20"
 CONTENT = generate_content(PATH, 0, 2 * CHUNK_SIZE + 4)
 WRITE_COMMAND = [sys.executable, "-S", str(Path(__file__).parent.parent / "tape_write_command.py")]
 
@@ -56,8 +56,8 @@ def backend(request):
     return request.getfixturevalue(request.param)
 
 
-def write_file(drive, content=CONTENT, chunks=None, sources=(EAST,)):
-    file = FileInfo(1, PATH, len(content), 7, f"adler32:{zlib.adler32(content):08x}")
+def write_file(drive, content=CONTENT, chunks=None, sources=(EAST,), path=PATH):
+    file = FileInfo(1, path, len(content), 7, f"adler32:{zlib.adler32(content):08x}")
     chunks = chunks or [content[:CHUNK_SIZE], content[CHUNK_SIZE:]]
     return execute_order(drive, "mover-0", WriteOrder(1, file, sources), verify_chunks(file, chunks))
 
@@ -89,6 +89,7 @@ def test_failed_source_leaves_no_file(backend):
 def test_corrupt_upload_is_removed_and_refused_credentials_only_defer_the_file(rest):
     rest.server.corrupt_upload_count = 1
     assert write_file(rest.drive).is_corrupt and not rest.list_files()
+    assert write_file(rest.drive, path="/data/a b").is_refused and not rest.list_files()
     rest.server.token = "second"
     result = write_file(rest.drive)
     assert "401" in result.error and not result.is_refused

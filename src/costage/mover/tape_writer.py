@@ -48,7 +48,8 @@ def execute_order(drive: TapeDrive, mover: str, order: WriteOrder, chunks: Itera
                 # Not every tape system refuses to replace a file, and the upload may have taken long.
                 if not (stored := drive.stat_file(path, algorithm)):
                     drive.rename_file(temporary_path, path)
-                    stored = drive.stat_file(path, algorithm)
+                    if not (stored := drive.stat_file(path, algorithm)):
+                        return WriteResult(order.order_id, error="the file vanished in its rename", is_corrupt=True)
             finally:
                 with contextlib.suppress(*_TRANSIENT_ERRORS):
                     drive.remove_file(temporary_path)

@@ -1,6 +1,7 @@
 """A tape backend for systems with the WLCG Tape REST API, such as CTA and dCache."""
 
 import contextlib
+import re
 from collections.abc import Callable, Iterable, Sequence
 from http import HTTPStatus
 from pathlib import Path
@@ -15,6 +16,7 @@ from costage.tape.drive import (
     TapeDrive,
     TapeFile,
     TapeReadError,
+    WriteRefusedError,
     parse_options,
 )
 from costage.tape.fault_history import FaultHistory
@@ -23,6 +25,8 @@ from costage.tape.staging import StageQueue
 
 MAX_DOWNLOAD_COUNT = 3
 """A file is staged again after this many interrupted downloads, or after one that the door refuses."""
+_PLAIN_PATH = re.compile(r"[\w/.~=,@:+-]+", re.ASCII)
+"""XRootD does not decode the `Destination` of a `MOVE`, and would replace the file with the encoded name."""
 _CONTROL_FILE_NAME = "control-path"
 
 
@@ -92,13 +96,17 @@ class RestDrive(TapeDrive):
         return self._options.translate_path(path)
 
     def stat_file(self, path: str, algorithm: str) -> StoredFile | None:
+        if not _PLAIN_PATH.fullmatch(path):
+            raise WriteRefusedError("the rest backend writes only paths of ASCII letters, digits and _.~=,@:+-")
         return self._client.stat_file(path, algorithm)
 
     def upload_file(self, file: TapeFile, path: str, chunks: Iterable[bytes]) -> None:
         self._client.upload_file(path, file.size, file.checksum, chunks)
 
     def rename_file(self, path: str, new_path: str) -> None:
-        self._client.call_door("MOVE", path, {"Destination": self._client.build_url(new_path), "Overwrite": "F"})
+        self._client.call_door(
+            "MOVE", path, {"Destination": self._options.url.rstrip("/") + new_path, "Overwrite": "F"}
+        )
 
     def remove_file(self, path: str) -> None:
         self._client.call_door("DELETE", path, {})

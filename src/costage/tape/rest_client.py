@@ -1,6 +1,5 @@
 """A blocking client of the WLCG Tape REST API v1, and of the WebDAV door that serves the staged files."""
 
-import asyncio
 import base64
 import contextlib
 import re
@@ -239,7 +238,7 @@ class TapeRestClient:
             headers |= self._load_credentials() | {"Want-Digest": _DIGEST_NAMES[algorithm]}
         except _REQUEST_ERRORS as error:
             raise FileUnavailableError(f"PUT {url} failed: {error}") from None
-        status, body = asyncio.run(put_file(url, headers, chunks, self._tls_context, self._options.timeout))
+        status, body = put_file(url, headers, chunks, self._tls_context, self._options.timeout)
         if status >= 300:
             raise FileUnavailableError(_describe_refusal("PUT", url, status, body))
 
