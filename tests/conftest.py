@@ -4,6 +4,7 @@ import pytest
 
 TIMING_MODULES = {
     "tests/cluster/test_monitoring.py",
+    "tests/cluster/test_output_policies.py",
     "tests/cluster/test_python_client.py",
     "tests/cluster/test_rate_replacement.py",
     "tests/cluster/test_starved_tasks.py",

@@ -8,7 +8,7 @@ import pytest
 from costage.model.identity import Identity
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, User, wait_until
 
-LIFETIME = 12
+LIFETIME = 20
 
 
 @pytest.fixture(scope="module")
