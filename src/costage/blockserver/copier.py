@@ -28,6 +28,7 @@ from costage.protocol.block_admin import (
     CopyResult,
     CopyServer,
     FetchPiece,
+    PieceInfo,
 )
 from costage.protocol.capabilities import CapabilityAuthority, RequestClass
 from costage.transfer.admin import ServerAdmin
@@ -252,15 +253,28 @@ async def _copy_parts(pool: ConnectionPool, request: CopyFile, servers: list[Cop
 
 
 async def _fetch_source_record(pool: ConnectionPool, request: CopyFile, servers: dict[str, CopyServer]) -> bytes:
-    """Return the record of an output from the first server at another site that has one."""
-    queries = [
-        asyncio.create_task(
-            ServerAdmin(pool, servers[name]).describe_pieces([PieceKey(request.content_id, source.generation)])
-        )
+    """Return the record of an output from the first server at another site that has one.
+
+    Each answer costs seeks outside the disk's queue, except at the server of block 0, which the copy reads anyway.
+    """
+    holders = [
+        (servers[name], PieceKey(request.content_id, source.generation))
         for source in request.sources
-        for name in source.layout.get_row(request.content_id, 0)
+        for name in dict.fromkeys(
+            [source.layout.get_server(request.content_id, 0), *source.layout.get_row(request.content_id, 0)]
+        )
         if source != request.destination and name in servers
     ]
+    has_first_answer = asyncio.Event()
+
+    async def query_server(index: int) -> list[PieceInfo]:
+        if index:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(has_first_answer.wait(), _BLOCK_SLACK)
+        server, key = holders[index]
+        return await ServerAdmin(pool, server).describe_pieces([key])
+
+    queries = [asyncio.create_task(query_server(index)) for index in range(len(holders))]
     has_source_piece = False
     try:
         for query in asyncio.as_completed(queries):
@@ -269,6 +283,7 @@ async def _fetch_source_record(pool: ConnectionPool, request: CopyFile, servers:
                     if piece.record:
                         return piece.record
                     has_source_piece = True
+            has_first_answer.set()
         # The copy of an empty file reads no block, so nothing else would notice that its sources are unreachable.
         if queries and not has_source_piece and not request.size:
             raise UnavailableError(f"no source returned a piece of the empty content {request.content_id:016x}")
