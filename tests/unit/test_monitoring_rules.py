@@ -71,6 +71,8 @@ def test_rate_falls_to_zero_when_reads_stop_and_is_unknown_when_reports_stop():
 
 
 def test_agent_that_does_not_follow_etcd_is_a_problem():
-    telemetry = {site: SimpleNamespace(is_following=site == "east", host_warnings=[]) for site in ("east", "west")}
+    telemetry = {
+        site: SimpleNamespace(is_following=site == "east", host_warnings=[], slow_sites=()) for site in ("east", "west")
+    }
     problems = list_problems(Snapshot(None, None, SimpleNamespace(sites=[]), telemetry, {}, {}, {}))
     assert [problem.subject for problem in problems if problem.kind == "agent"] == ["west"]

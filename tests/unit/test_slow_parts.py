@@ -108,6 +108,15 @@ def test_renewal_moves_only_a_pending_replica_off_slow_disks():
     assert cluster.get_states(output.file_id) == {"archive": "SEALED", "east": "DELETING", "west": "SEALED"}
 
 
+def test_save_leaves_a_slow_site_only_for_a_fast_one():
+    cluster = Cluster()
+    renewal = ReserveUpload(cluster.reserve_upload().spec, is_renewal=True, pending_sites=("archive",))
+    assert list_sites(cluster.call(replace(renewal, slow_sites=("archive", "west")))) == {"east", "archive"}
+    assert list_sites(cluster.call(replace(renewal, slow_sites=("archive",)))) == {"east", "west"}
+    spec = replace(renewal.spec, upload_id="second")
+    assert list_sites(cluster.call(ReserveUpload(spec, slow_sites=("archive",)))) == {"east", "west"}
+
+
 def test_slow_disks_keep_their_replicas_and_are_never_lost():
     cluster = Cluster()
     output = cluster.call(cluster.reserve_upload())

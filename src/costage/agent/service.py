@@ -23,6 +23,7 @@ from costage.agent.monitoring.usage import UsageRecorder
 from costage.agent.read_leases import ReadLeases
 from costage.agent.readers import ReservationReaders
 from costage.agent.reporter import Reporter
+from costage.agent.slow_sites import SlowSites
 from costage.agent.small_outputs import SmallOutputWriter
 from costage.agent.storage.deputies import MultiSiteReconciler
 from costage.agent.storage.driver import StorageDriver
@@ -101,13 +102,19 @@ class AgentService:
             self._leases,
             self._read_leases,
         )
-        uploads = self._uploads = UploadIssuer(config, follower, self._output_pool)
-        self._small_outputs = SmallOutputWriter(config, follower, self._output_pool, self._get_revision)
+        slow_sites = self._slow_sites = SlowSites(config, state, self._pool)
+        uploads = self._uploads = UploadIssuer(config, follower, self._output_pool, slow_sites)
+        self._small_outputs = SmallOutputWriter(config, follower, self._output_pool, self._get_revision, slow_sites)
         self._readers = ReservationReaders(state, Path(process.data_directory, "readers"))
         self._job_requests = SiteJobRequests(self._jobs, follower, self._readers)
         gate = self._gate = AttemptGate(follower, self._jobs, self._handle_request)
         self._meter = SiteMeter(
-            config, process, self._reconciler, self._jobs.job_rates, lambda: self._follower.is_etcd_reachable
+            config,
+            process,
+            self._reconciler,
+            self._jobs.job_rates,
+            lambda: self._follower.is_etcd_reachable,
+            slow_sites.list_sites,
         )
         self._usage = UsageRecorder(config, process, follower, self._pool, self._reconciler.find_file_id)
         monitor = Monitor(lambda: self._jobs.config, follower, self._broker, gate)
@@ -198,6 +205,7 @@ class AgentService:
                     self._meter,
                     self._usage,
                     self._uploads,
+                    self._slow_sites,
                     self._small_outputs,
                     self._leases,
                     self._read_leases,

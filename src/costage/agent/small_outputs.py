@@ -14,6 +14,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from costage.agent.slow_sites import SlowSites
 from costage.agent.storage.provisional import WRITE_TIMEOUT, ProvisionalReplica, ProvisionalReplicas, issue_receipt
 from costage.agent.uploads import encode_manifest
 from costage.model.attempts import require_running_attempt
@@ -36,8 +37,8 @@ from costage.store.output_names import check_output_name
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 
-FAILED_SITE_TIME = 10.0
-"""How long a site that has failed a write gets no further ones."""
+PROBE_DELAY = 0.4
+"""A site that has not stored an output after this long is probed."""
 COLLECTION_INTERVAL = 1.0
 
 _Queues = defaultdict[str, list[tuple[ProvisionalReplica, SmallPiece]]]
@@ -50,6 +51,7 @@ class SmallOutputWriter:
         follower: StateFollower,
         pool: ConnectionPool,
         get_revision: Callable[[], Revision | None],
+        slow_sites: SlowSites,
     ) -> None:
         self._follower = follower
         self._pool = pool
@@ -57,7 +59,7 @@ class SmallOutputWriter:
         self._servers = ServerIndex(follower.state)
         self._replicas = ProvisionalReplicas(config, follower.state, self._servers)
         self._key = load_cluster_keys(config.security_directory).content_key
-        self._retry_times: dict[str, float] = {}
+        self._slow_sites = slow_sites
         self._tasks: set[asyncio.Task[None]] = set()
         self.full_sites: tuple[str, ...] = ()
 
@@ -86,10 +88,11 @@ class SmallOutputWriter:
         # The writes to slow servers continue after the commit, and the sites' agents repair those that fail.
         tasks = {self._start_task(self._write_pieces(name, queue)) for name, queue in queues.items()}
         deadline = time.monotonic() + WRITE_TIMEOUT
-        while unsealed and tasks and (timeout := deadline - time.monotonic()) > 0:
-            _, tasks = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+        while unsealed and tasks and (timeout := min(deadline - time.monotonic(), PROBE_DELAY)) > 0:
+            done, tasks = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
             unsealed = [replica for replica in unsealed if not replica.is_sealed()]
-        self._retry_times |= {replica.layout.site: time.monotonic() + FAILED_SITE_TIME for replica in unsealed}
+            if not done:
+                self._slow_sites.start_probes(replica.layout.site for replica in unsealed)
         return tuple(
             replace(commit, data=None, write_receipt=issue_receipt(self._key, identity.user, replicas))
             for commit, replicas in zip(commits, placements, strict=True)
@@ -107,7 +110,7 @@ class SmallOutputWriter:
         return True
 
     def _queue_pieces(self, identity: Identity, commit: CommitUpload, queues: _Queues) -> list[ProvisionalReplica]:
-        spec, revision, now = commit.spec, self._get_revision(), time.monotonic()
+        spec, revision = commit.spec, self._get_revision()
         if commit.data is None or revision is None or not self._may_commit(identity, commit):
             return []
         (hasher := Hasher()).update(commit.data)
@@ -115,10 +118,7 @@ class SmallOutputWriter:
             raise IntegrityError(f"{spec.path}: the size and checksum are {actual}, not {(spec.size, commit.checksum)}")
         spec = replace(spec, upload_id=secrets.token_hex(16))
         new_id = derive_request_key(self._key, identity.user, spec.upload_id)
-        skipped_sites = [
-            *self.full_sites,
-            *(site for site, end_time in self._retry_times.items() if now < end_time),
-        ]
+        skipped_sites = self.full_sites + self._slow_sites.list_sites()
         replicas = self._replicas.place_output(revision.time, spec.site, new_id, spec.size, skipped_sites)
         record = encode_manifest(identity, spec, commit.checksum, commit.is_complete)
         blocks_by_code: dict[tuple[int, int], dict[int, TaggedBlock]] = {}

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from costage.agent.slow_sites import SlowSites
 from costage.agent.storage.replica_index import get_piece_key
 from costage.model.config import ClusterConfig
 from costage.model.errors import CostageError
@@ -40,7 +41,10 @@ CAPABILITY_LIFETIME = 900.0
 
 
 class UploadIssuer:
-    def __init__(self, config: ClusterConfig, follower: StateFollower, pool: ConnectionPool) -> None:
+    def __init__(
+        self, config: ClusterConfig, follower: StateFollower, pool: ConnectionPool, slow_sites: SlowSites
+    ) -> None:
+        self._slow_sites = slow_sites
         self._pool = pool
         self._config = config
         self._follower = follower
@@ -65,7 +69,9 @@ class UploadIssuer:
         """`forward` sends a request to the broker as the caller."""
         spec = request.reservation.spec
         identity.require_write(normalize_path(spec.path))
-        reservation = await forward(replace(request.reservation, condition=request.condition))
+        slow_sites = self._slow_sites.list_sites()
+        reservation = await forward(replace(request.reservation, condition=request.condition, slow_sites=slow_sites))
+        self._slow_sites.start_probes(replica.site for replica in reservation.replicas)
         layouts = {each.generation: reservation.cluster_map.layouts[each.layout_id] for each in reservation.replicas}
         grants = self._authority.issue_write_grants(identity.user, reservation.content_id, spec.size, layouts)
         claims = Claims(identity.user, time.time() + CAPABILITY_LIFETIME, RequestClass.RESERVED_WRITE, identity.job_id)

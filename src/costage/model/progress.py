@@ -18,6 +18,10 @@ class ProgressMonitor:
         self.is_slow = False
         self._lag = self._recovery_time = 0.0
 
+    @property
+    def has_lag(self) -> bool:
+        return self.is_slow or self._lag > 0
+
     def record_interval(self, duration: float, busy_time: float, expected_time: float) -> None:
         """In the latest `duration`, the part had work for `busy_time`, and completed work of `expected_time`."""
         self._lag = min(max(self._lag + busy_time - MAX_SLOWDOWN * expected_time, 0.0), MAX_LAG)

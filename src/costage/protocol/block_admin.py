@@ -129,6 +129,8 @@ class GetStatus(_Request, frozen=True):
     damage_cursor: int = 0
     job_limits: JobLimits | None = None
     """Replaces the server's limits, unless it is None."""
+    padding: bytes = b""
+    """Makes the request measure the rate of its path."""
 
 
 class ReadCountBatch(msgspec.Struct, frozen=True):

@@ -120,6 +120,8 @@ class SiteTelemetry(msgspec.Struct, frozen=True):
     is_following: bool = True
     """Whether the agent receives the state from etcd."""
     server_releases: dict[str, Release | None] = msgspec.field(default_factory=dict)
+    slow_sites: tuple[str, ...] = ()
+    """The sites that its saves avoid."""
 
 
 class GetSiteTelemetry(Request[SiteTelemetry], frozen=True):

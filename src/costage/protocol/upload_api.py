@@ -79,6 +79,8 @@ class ReserveUpload(ChangeRequest[UploadReservation], frozen=True):
     """The client may have written pieces, so a broker without the upload's record must not open it again."""
     pending_sites: tuple[str, ...] = ()
     """Where the client is still writing. Such a replica moves if its servers have become slow or unavailable."""
+    slow_sites: tuple[str, ...] = ()
+    """From the agent: the sites that it reaches only slowly."""
 
     def list_subjects(self) -> list[str]:
         return [_get_upload_subject(self.spec.upload_id)]

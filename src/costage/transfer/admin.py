@@ -37,10 +37,11 @@ class ServerAdmin:
         return self._pool.get_connection(self._server, _STREAM_INDEX).service_rate
 
     async def get_status(
-        self, damage_cursor: int = 0, job_limits: block_admin.JobLimits | None = None
+        self, damage_cursor: int = 0, job_limits: block_admin.JobLimits | None = None, padding_size: int = 0
     ) -> block_admin.ServerStatus:
         """`damage_cursor` comes from the previous status, of any `inventory_id`."""
-        return await self._send_request(block_admin.GetStatus(damage_cursor, job_limits), block_admin.ServerStatus)
+        request = block_admin.GetStatus(damage_cursor, job_limits, bytes(padding_size))
+        return await self._send_request(request, block_admin.ServerStatus)
 
     async def take_read_counts(self, recorded_id: int) -> block_admin.ReadCountBatch:
         return await self._send_request(block_admin.TakeReadCounts(recorded_id), block_admin.ReadCountBatch)

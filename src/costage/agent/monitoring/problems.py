@@ -76,6 +76,10 @@ def _check_processes(snapshot: Snapshot) -> Iterator[Problem]:
             yield Problem("agent", site, f"the agent of {site} does not follow etcd, so it starts no job and no repair")
         for message in telemetry.host_warnings if telemetry else ():
             yield Problem("host", site, f"on the agent's host at {site}, {message}")
+        for other in telemetry.slow_sites if telemetry else ():
+            yield Problem(
+                "slow", f"{site} to {other}", f"the path from {site} to the servers of {other} is slow or cut"
+            )
     for name, error in snapshot.gateway_errors.items():
         if error:
             yield Problem("gateway", name, f"{name} is down: {error}")

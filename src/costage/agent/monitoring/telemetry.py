@@ -30,7 +30,9 @@ class SiteMeter:
         reconciler: StorageReconciler,
         job_rates: JobRates,
         is_following: Callable[[], bool],
+        list_slow_sites: Callable[[], tuple[str, ...]],
     ) -> None:
+        self._list_slow_sites = list_slow_sites
         self._is_following = is_following
         self._config = config
         self._host = split_address(agent.address)[0]
@@ -88,4 +90,5 @@ class SiteMeter:
             host_warnings=list(self._check_host()),
             is_following=self._is_following(),
             server_releases={name: status.release for name, status in statuses.items()},
+            slow_sites=self._list_slow_sites(),
         )

@@ -240,12 +240,16 @@ class UploadManager:
         skipped_sites = {replica.site for replica in existing}.union(request.excluded_sites)
         candidates = context.servers.list_output_layouts(context.config, request.spec.site, upload.content_id)
         candidates = [layout for layout in candidates if layout.site not in skipped_sites]
+        candidates.sort(key=lambda layout: layout.site in request.slow_sites)
         stalled = [
             replica
             for replica in kept
-            if replica.site in request.pending_sites and not context.servers.is_replica_writable(replica)
+            if replica.site in request.pending_sites
+            and (replica.site in request.slow_sites or not context.servers.is_replica_writable(replica))
         ]
         layouts = choose_output_layouts(context, upload, candidates, OUTPUT_SITE_COUNT - len(kept) + len(stalled))
+        while len(kept) + len(layouts) > OUTPUT_SITE_COUNT and layouts[-1].site in request.slow_sites:
+            layouts.pop()
         while stalled and len(kept) + len(layouts) > OUTPUT_SITE_COUNT:
             kept.remove(stalled.pop())
         if (site_count := len(kept) + len(layouts)) < OUTPUT_SITE_COUNT:

@@ -1,4 +1,4 @@
-"""The cluster works beside stalled disks and a wrong clock, and `admin status` names them until they recover."""
+"""The cluster works beside slow disks and links and a wrong clock, and `admin status` names them meanwhile."""
 
 import pytest
 
@@ -51,6 +51,17 @@ def test_saves_recalls_and_jobs_leave_stalled_disks(testbed, tmp_path):
         for name in names:
             testbed.faults.restore_disk_speed(name)
     testbed.run_function("east", probes.verify_file, path, SIZE)
+
+
+def test_save_leaves_a_slow_link(testbed):
+    path = "/outputs/demo/distant"
+    testbed.faults.degrade_link("west", "archive", rate=5e4)
+    try:
+        testbed.start_function("west", probes.save_output, path, 4 * SIZE).wait_for_result(90)
+        wait_for_warnings(testbed, "the path from west to the servers of archive is slow")
+    finally:
+        testbed.faults.restore_link("west", "archive")
+    assert set(testbed.run_function("west", lambda: costage.Client().stat(path).sites)) == {"east", "west"}
 
 
 def test_broker_leaves_a_slow_etcd_member_and_a_wrong_clock(testbed):
