@@ -1,4 +1,7 @@
-"""Print the slowest 1% of reads, saves and job starts during each fault, and last the largest excess over no fault."""
+"""Print the slowest 1% of reads, saves and job starts during each fault, and last the largest excess over no fault.
+
+The figures in parentheses are of the operations that start in the second half of the fault.
+"""
 
 import argparse
 import contextlib
@@ -26,8 +29,8 @@ def list_warnings(testbed: Testbed) -> list[str]:
     return json.loads(result.stdout)["warnings"] if result.stdout else [result.stderr]
 
 
-def measure_fault(testbed: Testbed, name: str, index: int, duration: float) -> tuple[dict[str, float], list[str]]:
-    """Return the slowest 1% of each operation at the worst site, and the errors and warnings."""
+def measure_fault(testbed: Testbed, name: str, index: int, duration: float) -> tuple[list[probes.Durations], list[str]]:
+    """Return the durations at each site, and the errors and warnings."""
     (directory := testbed.directory / f"probes-{index}").mkdir()
     count = math.ceil(duration / probes.INTERVALS["cold read"])
     paths = {site: [f"/cold/{index}/{site}/{number}" for number in range(count)] for site in CLIENT_SITES}
@@ -48,12 +51,17 @@ def measure_fault(testbed: Testbed, name: str, index: int, duration: float) -> t
     results = [call.wait_for_result(TIMEOUT) for call in calls]
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: not list_warnings(testbed), SETTLING_TIMEOUT)
-    latencies = {
-        kind: max(sorted(durations[kind])[int(0.99 * len(durations[kind]))] for durations, _ in results)
-        for kind in probes.OPERATIONS
-    }
     errors = [f"FAILED {error}" for _, errors in results for error in errors]
-    return latencies | {"errors": len(errors)}, errors + messages
+    return [durations for durations, _ in results], errors + messages
+
+
+def compute_quantile(results: list[probes.Durations], kind: str, first_fraction: float = 0.0) -> float:
+    """Return the slowest 1% at the worst site, of the operations that start after `first_fraction` of the fault."""
+    samples = [
+        sorted(duration for index, duration in each[kind].items() if index >= first_fraction * len(each[kind]))
+        for each in results
+    ]
+    return max(durations[int(0.99 * len(durations))] for durations in samples)
 
 
 def main() -> None:
@@ -61,7 +69,7 @@ def main() -> None:
     parser.add_argument("faults", nargs="*", help=f"by default all: {', '.join(FAULTS).replace('%', '%%')}")
     parser.add_argument("--duration", type=float, default=20.0, help="of each fault, in seconds")
     parser.add_argument("--reader-count", type=int, default=8, help="each reads 50 MB/s from the six disks of east")
-    parser.add_argument("--verbose", action="store_true", help="print the errors, and the warnings of admin status")
+    parser.add_argument("--verbose", action="store_true", help="print the warnings of admin status")
     arguments = parser.parse_args()
     names = ["none", *(arguments.faults or list(FAULTS)[1:])]
     if unknown_names := set(names) - FAULTS.keys():
@@ -76,15 +84,21 @@ def main() -> None:
         cluster.cache_dataset(testbed, "east", dataset | {probes.CACHED_PATH: probes.FILE_SIZE})
         cluster.stage_dataset(testbed, "west", dataset | {probes.CACHED_PATH: probes.FILE_SIZE})
         testbed.run_function("east", probes.save_output, probes.OUTPUT_PATH, probes.SMALL_SIZE)
-        print(f"| Fault | {' | '.join(probes.OPERATIONS)} | errors |")
+        print(f"| Fault | {' | '.join(probes.OPERATIONS)} |")
         for index, name in enumerate(names):
             with run_background_readers(testbed, dataset) if dataset else contextlib.nullcontext():
                 rows[name], messages = measure_fault(testbed, name, index, arguments.duration)
-            print(f"| {name} | {' | '.join(f'{round(value, 1):g}' for value in rows[name].values())} |", flush=True)
-            for message in messages[:8] if arguments.verbose else ():
+            cells = [
+                f"{compute_quantile(rows[name], kind):.1f} ({compute_quantile(rows[name], kind, 0.5):.1f})"
+                for kind in probes.OPERATIONS
+            ]
+            print(f"| {name} | {' | '.join(cells)} |", flush=True)
+            for message in [each for each in messages if arguments.verbose or each.startswith("FAILED")][:8]:
                 print(f"    {message[:200]}", flush=True)
     excess, name = max(
-        (row[kind] - rows["none"][kind], name) for name, row in rows.items() for kind in probes.OPERATIONS
+        (compute_quantile(results, kind) - compute_quantile(rows["none"], kind), name)
+        for name, results in rows.items()
+        for kind in probes.OPERATIONS
     )
     print(f"largest excess, at {name}: {excess:.1f} s")
 

@@ -16,7 +16,8 @@ INTERVALS = dict(zip(OPERATIONS, (1.0, 1.0, 1.0, 4.0, 2.0, 4.0), strict=True))
 CACHED_PATH, OUTPUT_PATH = "/probes/cached", "/outputs/demo/fixed"
 FILE_SIZE, SMALL_SIZE, LARGE_SIZE = 4 * 10**6, 10**5, 20 * 10**6
 
-Durations = dict[str, list[float]]
+Durations = dict[str, dict[int, float]]
+"""By operation and index."""
 
 
 def save_output(path: str, size: int) -> None:
@@ -44,7 +45,7 @@ def _start_job(marker: Path) -> None:
 def run_probes(name: str, duration: float, cold_paths: list[str], directory: Path) -> tuple[Durations, list[str]]:
     """Return the durations and the errors. It starts when `directory` has the file `start`."""
     logging.disable(logging.WARNING)
-    durations: Durations = {kind: [] for kind in OPERATIONS}
+    durations: Durations = {kind: {} for kind in OPERATIONS}
     errors, sizes = [], {}
 
     def save(index: int, size: int) -> None:
@@ -66,7 +67,7 @@ def run_probes(name: str, duration: float, cold_paths: list[str], directory: Pat
             operations[kind](index)
         except (costage.CostageError, AssertionError) as error:
             errors.append(f"{kind}: {type(error).__name__}: {error}")
-        durations[kind].append(time.monotonic() - started_at)
+        durations[kind][index] = time.monotonic() - started_at
 
     verify_file(CACHED_PATH, FILE_SIZE)
     (directory / f"{name}.ready").touch()

@@ -125,7 +125,7 @@ class AgentService:
             **self._job_requests.handlers,
             job_api.GetJob: self._get_job,
             job_api.ReleaseReservation: self._release_reservation,
-            AllocateSendRates: self._storage.allocate_send_rates,
+            AllocateSendRates: self._allocate_send_rates,
             GetHealth: monitor.get_health,
             GetIdentity: lambda identity, request: asyncio.sleep(0, identity),
             GetRevision: self._fetch_revision,
@@ -159,6 +159,11 @@ class AgentService:
 
     async def _fetch_revision(self, identity: Identity, request: GetRevision) -> Revision:
         return self._get_revision() or await self._forward_request(request)
+
+    async def _allocate_send_rates(self, identity: Identity, request: AllocateSendRates) -> dict[str, float]:
+        rates = await self._storage.allocate_send_rates(identity, request)
+        self._slow_sites.start_probes(site for site, demand in request.demands.items() if demand)
+        return rates
 
     async def _commit_upload(self, identity: Identity, request: upload_api.CommitUpload) -> Output:
         if request.replicas:
@@ -239,6 +244,7 @@ class AgentService:
             compute_error=self._jobs.compute_error,
             saved_segment_id=self._follower.saved_segment_id,
             is_disk_slow=self._disk.check_is_slow(),
+            slow_sites=self._slow_sites.list_sites(),
         )
 
     async def _watch_config(self) -> None:

@@ -1,4 +1,4 @@
-"""Feeds a `ProgressMonitor` for each site that a save has waited for, by probing its block servers directly."""
+"""Feeds a `ProgressMonitor` for each site that saves or recalls write to, by probing its block servers directly."""
 
 import asyncio
 import contextlib

@@ -165,6 +165,11 @@ class BrokerContext:
     def is_agent_slow(self, site: str) -> bool:
         return site in self.agent_reports and self.agent_reports[site].is_disk_slow
 
+    def is_tape_path_slow(self, site: str) -> bool:
+        """Return whether an agent beside a mover reaches the servers of `site` only slowly."""
+        reports = filter(None, (self.agent_reports.get(mover.site) for mover in self.config.movers))
+        return any(site in report.slow_sites for report in reports)
+
     def list_slow_disks(self, now: float) -> tuple[str, ...]:
         agents = [each for each in self.config.agents if self.is_site_reachable(now, each.site)]
         return (

@@ -121,7 +121,7 @@ class SiteTelemetry(msgspec.Struct, frozen=True):
     """Whether the agent receives the state from etcd."""
     server_releases: dict[str, Release | None] = msgspec.field(default_factory=dict)
     slow_sites: tuple[str, ...] = ()
-    """The sites that its saves avoid."""
+    """The sites that its saves and recalls avoid."""
 
 
 class GetSiteTelemetry(Request[SiteTelemetry], frozen=True):

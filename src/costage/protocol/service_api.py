@@ -137,6 +137,8 @@ class AgentReport(ChangeRequest[AgentReply], frozen=True):
     """That of the site's latest `StaleCatalog` record on the agent's disk."""
     is_disk_slow: bool = False
     """Of the agent itself."""
+    slow_sites: tuple[str, ...] = ()
+    """The sites whose servers the agent reaches only slowly."""
 
     def list_subjects(self) -> list[str]:
         return [f"agent {self.site}"]

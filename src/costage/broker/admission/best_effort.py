@@ -119,7 +119,8 @@ class BestEffortStager:
     def _list_sites(self, now: float, first_site: str | None) -> list[str]:
         """Return the writable sites in order of the round trip from `first_site`."""
         layouts = self._context.servers.list_output_layouts(self._context.config, first_site, 0)
-        return [layout.site for layout in layouts if self._context.is_site_reachable(now, layout.site)]
+        sites = [layout.site for layout in layouts if self._context.is_site_reachable(now, layout.site)]
+        return sorted(sites, key=self._context.is_tape_path_slow)
 
     def _request_replicas(
         self, now: float, site: str, files: list[FileInfo], allowance: Allowance = UNRETAINED

@@ -73,4 +73,5 @@ class DeputyTable:
             host_memory_size=own.host_memory_size,
             compute_error=own.compute_error,
             is_disk_slow=own.is_disk_slow,
+            slow_sites=own.slow_sites,
         )
