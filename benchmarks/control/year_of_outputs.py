@@ -19,10 +19,8 @@ from costage.model.records import Output
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.model.state import ClusterState
 from costage.model.units import format_size
-from costage.protocol.store_api import GetPeerStatus
 from costage.store.catalog import open_catalog
 from costage.store.codec import encode_value
-from costage.store.follower import StateFollower
 from costage.store.log import LoggedState
 from costage.store.namespace import Namespace
 from costage.store.segment_store import SegmentStore
@@ -71,7 +69,6 @@ class Follower:
         self.segments = SegmentStore(directory / "segments", "east", peers)
         self.segments.retain_page_segments([])
         self.namespace = Namespace(self.catalog, self.state)
-        self.is_etcd_reachable, self.recovery_obstacle = True, ""
         self._directory = directory
 
     def add_empty_segments(self, count: int) -> None:
@@ -111,17 +108,16 @@ async def run_emulation(directory: Path, output_count: int, name_count: int) -> 
     task.cancel()
     delay, cpu_time, longest_step = (sorted(values)[len(values) // 2] for values in zip(*results, strict=True))
     index_size = sum(path.stat().st_size for path in directory.glob("*.sqlite"))
-    owner: Any = follower
-    identity: Any = SimpleNamespace(require_admin=lambda: None)
-    started_at = time.thread_time()
-    await StateFollower._get_status(owner, identity, GetPeerStatus())
-    status_time = time.thread_time() - started_at
-    follower.catalog.count_outputs = lambda: output_count  # type: ignore[method-assign]
+    follower.catalog.outputs.count_outputs = lambda: output_count  # type: ignore[method-assign]
     check_time = time_call(lambda: archiver.compact_output_segments(follower.state, follower.catalog))
     snapshot_time = time_call(lambda: follower.logged.take_snapshot(is_full=False))
+    paths = random.Random(0).sample(
+        [each.path for index in range(segment_count) for each in create_segment(index).outputs], 1000
+    )
+    lookup_time = time_call(lambda: list(map(follower.namespace.get_file, paths))) / len(paths)
     print(f"{output_count:,} outputs in {len(follower.state.segments):,} segments; {name_count:,} have rows")
     print(f"a new segment: lookups wait {delay:.3f} s; loop CPU {cpu_time:.3f} s, longest step {longest_step:.3f} s")
-    print(f"peer status {status_time:.4f} s; archiver check {check_time:.4f} s; checkpoint {snapshot_time:.4f} s")
+    print(f"a lookup {1000 * lookup_time:.2f} ms; archiver check {check_time:.4f} s; checkpoint {snapshot_time:.4f} s")
     for name, size in (("segments", segment_size), ("index", index_size)):
         print(f"{name}: {size / name_count:.0f} B an output, {format_size(size * output_count / name_count)} in all")
 

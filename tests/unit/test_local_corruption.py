@@ -55,7 +55,7 @@ def query_catalog(catalog):
         catalog.get_files(range(len(PATHS))),
         catalog.scan_file_ids("/data/", "/data0", 1000),
         catalog.find_columns(range(len(PATHS))).rows.tolist(),
-        catalog.scan_outputs("/", "0", 10),
+        catalog.outputs.scan_outputs("/", "0", 10),
         catalog.list_jobs(None, None, (), 10),
     )
 

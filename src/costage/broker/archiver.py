@@ -95,10 +95,10 @@ def expire_job_segments(state: ClusterState, namespace: Namespace) -> list[Chang
 def compact_output_segments(state: ClusterState, catalog: Catalog) -> list[Change]:
     """Once most archived names are removed or replaced, return the oldest segment's remaining names to the state."""
     records = [record for record in state.segments.values() if record.kind is SegmentKind.OUTPUTS]
-    if (len(records) - 1) * OUTPUTS_PER_SEGMENT <= _MAX_OUTPUT_AMPLIFICATION * catalog.count_outputs():
+    if (len(records) - 1) * OUTPUTS_PER_SEGMENT <= _MAX_OUTPUT_AMPLIFICATION * catalog.outputs.count_outputs():
         return []
     oldest = min(records, key=lambda record: record.index)
-    outputs = catalog.list_segment_outputs(oldest)
+    outputs = catalog.outputs.list_segment_outputs(oldest.index)
     outputs = [each for each in outputs if each.path not in state.outputs and each.path not in state.output_tombstones]
     return [*outputs, Archival("CatalogSegment", oldest.segment_id)]
 

@@ -13,12 +13,13 @@ import numpy as np
 from costage.model.errors import UnavailableError
 from costage.model.file_table import FILES_PER_PAGE
 from costage.model.jobs import Job, JobState, JobStatus
-from costage.model.records import FileInfo, Output
+from costage.model.records import FileInfo
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.store.codec import decode_value, encode_value
-from costage.store.database import MirroredDatabase, erase_deleted_rows
+from costage.store.database import IN_LIST, MirroredDatabase, encode_list, erase_deleted_rows
 from costage.store.database import open_database as open_database
 from costage.store.file_columns import FileColumns, encode_column_page, read_columns
+from costage.store.output_index import OUTPUT_SCHEMA, OutputIndex, delete_segment_outputs, write_outputs
 
 SCHEMA_VERSION = 1
 _SCHEMA = """
@@ -28,19 +29,6 @@ CREATE TABLE IF NOT EXISTS files (
 );
 CREATE TABLE IF NOT EXISTS removed_files (file_id INT UNIQUE, path TEXT);
 CREATE TABLE IF NOT EXISTS column_pages (page_index INTEGER PRIMARY KEY, data BLOB);
-CREATE TABLE IF NOT EXISTS outputs (
-    path TEXT PRIMARY KEY, file_id INT, owner TEXT, size INT, segment_index INT, record BLOB
-);
-CREATE INDEX IF NOT EXISTS outputs_by_segment ON outputs (segment_index);
-CREATE INDEX IF NOT EXISTS outputs_by_id ON outputs (file_id);
-CREATE TABLE IF NOT EXISTS output_sizes (owner TEXT PRIMARY KEY, size INT, row_count INT);
-CREATE TRIGGER IF NOT EXISTS add_output_size AFTER INSERT ON outputs BEGIN
-    INSERT INTO output_sizes VALUES (new.owner, new.size, 1)
-        ON CONFLICT (owner) DO UPDATE SET size = size + new.size, row_count = row_count + 1;
-END;
-CREATE TRIGGER IF NOT EXISTS subtract_output_size AFTER DELETE ON outputs BEGIN
-    UPDATE output_sizes SET size = size - old.size, row_count = row_count - 1 WHERE owner = old.owner;
-END;
 CREATE TABLE IF NOT EXISTS jobs (
     job_id INTEGER PRIMARY KEY, user TEXT, name TEXT, label TEXT, state TEXT, segment_index INT, record BLOB
 );
@@ -52,13 +40,22 @@ CREATE INDEX IF NOT EXISTS jobs_by_user_and_state ON jobs (user, state);
 CREATE INDEX IF NOT EXISTS jobs_by_label ON jobs (label) WHERE label IS NOT NULL;
 CREATE INDEX IF NOT EXISTS jobs_by_segment ON jobs (segment_index);
 """
-_IN_LIST = "IN (SELECT value FROM json_each(?))"
 
 FinishedJob = tuple[Job, JobStatus]
 
 
-def _encode_list(values: Iterable[int | str]) -> str:
-    return msgspec.json.encode(list(values)).decode()
+def _get_segment_table(record: CatalogSegment) -> str:
+    """Release 0.3 has another index of outputs, so after a downgrade it must not find their segments loaded."""
+    return "output_segments" if record.kind is SegmentKind.OUTPUTS else "segments"
+
+
+def _drop_output_rows(connection: sqlite3.Connection) -> None:
+    """Remove that index. Its segments are then loaded again."""
+    records = [decode_value(data, CatalogSegment) for (data,) in connection.execute("SELECT record FROM segments")]
+    segment_ids = encode_list(record.segment_id for record in records if record.kind is SegmentKind.OUTPUTS)
+    connection.execute(f"DELETE FROM segments WHERE segment_id {IN_LIST}", (segment_ids,))
+    for table in ("outputs", "output_sizes"):
+        connection.execute(f"DROP TABLE IF EXISTS {table}")
 
 
 def _update_column_pages(connection: sqlite3.Connection, file_ids: Iterable[int]) -> None:
@@ -73,7 +70,8 @@ class Catalog:
     """With a `path` of None it is in memory, and serves only one thread."""
 
     def __init__(self, path: Path | None = None) -> None:
-        self._database = MirroredDatabase(path, _SCHEMA, self._handle_corruption)
+        self._database = MirroredDatabase(path, _SCHEMA + OUTPUT_SCHEMA, self._handle_corruption)
+        self.outputs = OutputIndex(self._run_query)
         self.segments: dict[str, CatalogSegment] = {}
         """The loaded segments. Each change replaces the dictionary, so its identity versions the catalog."""
         self.corruption_listeners: list[Callable[[], object]] = []
@@ -82,7 +80,9 @@ class Catalog:
         """Set from a corruption until all segments are loaded again. Every query raises `UnavailableError` meanwhile,
         because its caller may have checked `segments` earlier."""
         try:
-            rows = self._run_query("SELECT * FROM segments")
+            if self._run_query("SELECT 1 FROM sqlite_master WHERE name = 'outputs'"):
+                self._database.run_transaction(_drop_output_rows)
+            rows = self._run_query("SELECT * FROM segments UNION ALL SELECT * FROM output_segments")
             self.segments = {segment_id: decode_value(record, CatalogSegment) for segment_id, record in rows}
         except UnavailableError:
             if not self.is_rebuilding:
@@ -127,10 +127,11 @@ class Catalog:
         new_ids = segment.file_ids or range(record.first_file_id, record.first_file_id + len(segment.files))
 
         def insert_rows(connection: sqlite3.Connection) -> None:
-            if connection.execute("SELECT 1 FROM segments WHERE segment_id = ?", (record.segment_id,)).fetchall():
+            table = _get_segment_table(record)
+            if connection.execute(f"SELECT 1 FROM {table} WHERE segment_id = ?", (record.segment_id,)).fetchall():
                 return
-            connection.execute("INSERT INTO segments VALUES (?,?)", (record.segment_id, encode_value(record)))
-            removed_rows, removed_ids = f"FROM files WHERE file_id {_IN_LIST}", _encode_list(segment.removed_file_ids)
+            connection.execute(f"INSERT INTO {table} VALUES (?,?)", (record.segment_id, encode_value(record)))
+            removed_rows, removed_ids = f"FROM files WHERE file_id {IN_LIST}", encode_list(segment.removed_file_ids)
             connection.execute(f"INSERT INTO removed_files SELECT file_id, path {removed_rows}", (removed_ids,))
             connection.execute(f"DELETE {removed_rows}", (removed_ids,))
             connection.executemany(
@@ -144,19 +145,11 @@ class Catalog:
                 "UPDATE files SET checksum = ?, cartridge = ?, position = ? WHERE path = ?",
                 ((file.checksum, file.cartridge, file.position, file.path) for file in segment.updated_files),
             )
-            updated_paths = _encode_list(file.path for file in segment.updated_files)
-            updated_rows = connection.execute(f"SELECT file_id FROM files WHERE path {_IN_LIST}", (updated_paths,))
+            updated_paths = encode_list(file.path for file in segment.updated_files)
+            updated_rows = connection.execute(f"SELECT file_id FROM files WHERE path {IN_LIST}", (updated_paths,))
             updated_ids = [file_id for (file_id,) in updated_rows]
             _update_column_pages(connection, [*new_ids, *updated_ids, *segment.removed_file_ids])
-            replaced_paths = [*segment.removed_output_paths, *(output.path for output in segment.outputs)]
-            connection.execute(f"DELETE FROM outputs WHERE path {_IN_LIST}", (_encode_list(replaced_paths),))
-            connection.executemany(
-                "INSERT INTO outputs VALUES (?,?,?,?,?,?)",
-                (
-                    (each.path, each.file_id, each.owner, each.size, record.index, msgspec.msgpack.encode(each))
-                    for each in segment.outputs
-                ),
-            )
+            write_outputs(connection, record.index, segment.outputs, segment.removed_output_paths)
             for job, status in segment.jobs:
                 columns = (job.job_id, job.user, job.spec.name, job.spec.label, status.state.value, record.index)
                 connection.execute("REPLACE INTO jobs VALUES (?,?,?,?,?,?,?)", (*columns, encode_value((job, status))))
@@ -169,10 +162,13 @@ class Catalog:
         segment_ids = {record.segment_id for record in records}
 
         def delete_rows(connection: sqlite3.Connection) -> None:
-            connection.execute(f"DELETE FROM segments WHERE segment_id {_IN_LIST}", (_encode_list(segment_ids),))
-            for kind in (SegmentKind.OUTPUTS, SegmentKind.JOBS):
-                indexes = _encode_list(record.index for record in records if record.kind is kind)
-                connection.execute(f"DELETE FROM {kind.value} WHERE segment_index {_IN_LIST}", (indexes,))
+            for record in records:
+                connection.execute(
+                    f"DELETE FROM {_get_segment_table(record)} WHERE segment_id = ?", (record.segment_id,)
+                )
+            delete_segment_outputs(connection, {each.index for each in records if each.kind is SegmentKind.OUTPUTS})
+            job_indexes = encode_list(record.index for record in records if record.kind is SegmentKind.JOBS)
+            connection.execute(f"DELETE FROM jobs WHERE segment_index {IN_LIST}", (job_indexes,))
             if any(record.kind is SegmentKind.FILES for record in records):
                 for table in ("files", "removed_files", "column_pages"):
                     connection.execute(f"DELETE FROM {table}")
@@ -195,10 +191,10 @@ class Catalog:
         return next(iter(self._select_files("path = ?", path)), None)
 
     def get_files(self, file_ids: Iterable[int]) -> list[FileInfo]:
-        return self._select_files(f"file_id {_IN_LIST}", _encode_list(file_ids))
+        return self._select_files(f"file_id {IN_LIST}", encode_list(file_ids))
 
     def find_files(self, paths: Iterable[str]) -> list[FileInfo]:
-        return self._select_files(f"path {_IN_LIST}", _encode_list(paths))
+        return self._select_files(f"path {IN_LIST}", encode_list(paths))
 
     def scan_files(self, start: str, end: str, limit: int) -> list[FileInfo]:
         return self._select_files("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
@@ -221,14 +217,14 @@ class Catalog:
         return [file_id for (file_id,) in self._run_query(query, start_index, limit)]
 
     def find_removed_paths(self, file_ids: Iterable[int]) -> dict[int, str]:
-        query = f"SELECT file_id, path FROM removed_files WHERE file_id {_IN_LIST}"
-        return dict(self._run_query(query, _encode_list(file_ids)))
+        query = f"SELECT file_id, path FROM removed_files WHERE file_id {IN_LIST}"
+        return dict(self._run_query(query, encode_list(file_ids)))
 
     def find_replacement_ids(self, file_ids: Iterable[int]) -> dict[int, int]:
         """Return, for those of `file_ids` that were removed, the id of the file that now has the same path."""
         tables = "removed_files AS old JOIN files AS new USING (path)"
-        query = f"SELECT old.file_id, new.file_id FROM {tables} WHERE old.file_id {_IN_LIST}"
-        return dict(self._run_query(query, _encode_list(file_ids)))
+        query = f"SELECT old.file_id, new.file_id FROM {tables} WHERE old.file_id {IN_LIST}"
+        return dict(self._run_query(query, encode_list(file_ids)))
 
     def _select_file_ids(self, condition: str, *parameters: object) -> list[int]:
         # One result row, from the index alone: SQLite gives up the GIL for each row, and may wait 5 ms to regain it.
@@ -237,7 +233,7 @@ class Catalog:
 
     def find_file_ids(self, paths: Iterable[str]) -> list[int]:
         """Return the ids of those of `paths` that are archive files, in path order."""
-        return self._select_file_ids(f"path {_IN_LIST} ORDER BY path LIMIT -1", _encode_list(paths))
+        return self._select_file_ids(f"path {IN_LIST} ORDER BY path LIMIT -1", encode_list(paths))
 
     def scan_file_ids(self, start: str, end: str, limit: int) -> list[int]:
         return self._select_file_ids("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
@@ -254,35 +250,9 @@ class Catalog:
         rows = self._run_query(
             "SELECT value FROM json_each(?) WHERE EXISTS"
             " (SELECT 1 FROM files WHERE files.path > value || '/' AND files.path < value || '0')",
-            _encode_list(paths),
+            encode_list(paths),
         )
         return {path for (path,) in rows}
-
-    def _select_outputs(self, condition: str, *parameters: object) -> list[Output]:
-        rows = self._run_query(f"SELECT record FROM outputs WHERE {condition}", *parameters)
-        return [msgspec.msgpack.decode(record, type=Output) for (record,) in rows]
-
-    def get_outputs(self, file_ids: Iterable[int]) -> list[Output]:
-        return self._select_outputs(f"file_id {_IN_LIST}", _encode_list(file_ids))
-
-    def find_outputs(self, paths: Iterable[str]) -> list[Output]:
-        return self._select_outputs(f"path {_IN_LIST}", _encode_list(paths))
-
-    def scan_outputs(self, start: str, end: str, limit: int) -> list[Output]:
-        return self._select_outputs("path >= ? AND path < ? ORDER BY path LIMIT ?", start, end, limit)
-
-    def get_output_sizes(self) -> dict[str, int]:
-        return dict(self._run_query("SELECT owner, size FROM output_sizes"))
-
-    def get_output_counts(self) -> dict[str, int]:
-        return dict(self._run_query("SELECT owner, row_count FROM output_sizes"))
-
-    def count_outputs(self) -> int:
-        return int(self._run_query("SELECT total(row_count) FROM output_sizes")[0][0])
-
-    def list_segment_outputs(self, record: CatalogSegment) -> list[Output]:
-        """Return the segment's outputs that no later segment replaces or removes."""
-        return self._select_outputs("segment_index = ?", record.index)
 
     def _select_jobs(self, condition: str, *parameters: object) -> list[FinishedJob]:
         rows = self._run_query(f"SELECT record FROM jobs WHERE {condition}", *parameters)
@@ -300,16 +270,14 @@ class Catalog:
         return next(iter(self._select_jobs("user = ? AND name = ? ORDER BY job_id DESC LIMIT 1", user, name)), None)
 
     def list_job_ids(self, user: str, states: Sequence[JobState]) -> list[int]:
-        rows = self._run_query(
-            f"SELECT job_id FROM jobs WHERE user = ? AND state {_IN_LIST}", user, _encode_list(states)
-        )
+        rows = self._run_query(f"SELECT job_id FROM jobs WHERE user = ? AND state {IN_LIST}", user, encode_list(states))
         return [job_id for (job_id,) in rows]
 
     def list_jobs(
         self, user: str | None, label: str | None, states: Sequence[JobState], limit: int, search: str = ""
     ) -> list[FinishedJob]:
         """Return the newest jobs that match every filter that is given."""
-        filters = {"user = ?": user, "label = ?": label, f"state {_IN_LIST}": _encode_list(states) if states else None}
+        filters = {"user = ?": user, "label = ?": label, f"state {IN_LIST}": encode_list(states) if states else None}
         given = {condition: value for condition, value in filters.items() if value is not None}
         condition = " AND ".join(given) or "TRUE"
         if search:

@@ -4,15 +4,23 @@ import contextlib
 import logging
 import sqlite3
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, NoReturn
 
+import msgspec
+
 from costage.model.errors import UnavailableError
 
+IN_LIST = "IN (SELECT value FROM json_each(?))"
+"""Its parameter is the result of `encode_list`."""
 _RESOURCE_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_IOERR)
 
 _logger = logging.getLogger(__name__)
+
+
+def encode_list(values: Iterable[int | str]) -> str:
+    return msgspec.json.encode(list(values)).decode()
 
 
 def open_database(path: Path | None, schema: str) -> sqlite3.Connection:

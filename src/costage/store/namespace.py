@@ -163,7 +163,7 @@ class Namespace:
             self._state_paths[index : index + was_in_state] = [] if was_in_state else [path]
             if self._output_sizes is not None:
                 try:
-                    self._count_sizes(self.catalog.find_outputs([path]), 1 if was_in_state else -1)
+                    self._count_sizes(self.catalog.outputs.find_outputs([path]), 1 if was_in_state else -1)
                 except UnavailableError:  # An observer must not interrupt a delta.
                     self._output_sizes = None
         if isinstance(old, Output):
@@ -226,9 +226,9 @@ class Namespace:
         """Return the total size of the saved outputs of `owner`."""
         self.require_segments(SegmentKind.OUTPUTS)
         if self._output_sizes is None:
-            replaced_outputs = self.catalog.find_outputs(self._state_paths)
-            self._output_sizes = Counter(self.catalog.get_output_sizes())
-            self._output_counts = Counter(self.catalog.get_output_counts())
+            replaced_outputs = self.catalog.outputs.find_outputs(self._state_paths)
+            self._output_sizes = Counter(self.catalog.outputs.get_sizes())
+            self._output_counts = Counter(self.catalog.outputs.get_counts())
             self._count_sizes(replaced_outputs, -1)
             self._count_sizes(self._state.outputs.values(), 1)
         return self._output_sizes[owner]
@@ -241,7 +241,7 @@ class Namespace:
         if self._is_in_state(path):
             return self._state.outputs.get(path)
         self.require_segments(SegmentKind.OUTPUTS)
-        return next(iter(self.catalog.find_outputs([path])), None)
+        return next(iter(self.catalog.outputs.find_outputs([path])), None)
 
     def _find_file(self, path: str) -> File | None:
         if is_output_path(path):
@@ -273,7 +273,9 @@ class Namespace:
 
     def find_outputs(self, file_ids: Sequence[int]) -> list[Output]:
         """Return those of the files that are outputs. The result may be short while the catalog is loading."""
-        outputs = [output for output in self.catalog.get_outputs(file_ids) if not self._is_in_state(output.path)]
+        outputs = [
+            output for output in self.catalog.outputs.get_outputs(file_ids) if not self._is_in_state(output.path)
+        ]
         return outputs + list(filter(None, map(self._outputs_by_id.get, file_ids)))
 
     def get_columns(self, file_ids: Sequence[int]) -> FileColumns:
@@ -290,7 +292,7 @@ class Namespace:
             sources.append(_scan_in_batches(scan_files or self.catalog.scan_files, start, end))
         if start < outputs_end and end > outputs_start:
             self.require_segments(SegmentKind.OUTPUTS)
-            archived = _scan_in_batches(self.catalog.scan_outputs, start, end)
+            archived = _scan_in_batches(self.catalog.outputs.scan_outputs, start, end)
             sources.append(output for output in archived if not self._is_in_state(output.path))
             indexes = range(bisect.bisect_left(self._state_paths, start), bisect.bisect_left(self._state_paths, end))
             sources.append(output for index in indexes if (output := self._state.outputs.get(self._state_paths[index])))
