@@ -8,12 +8,16 @@ import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
 import pytest
 
 import costage
+from costage.access.mount.files import OpenFiles
+from costage.access.mount.operations import serve_mount
+from costage.access.mount.writers import Writers
 from costage.model.segments import ArchiveFile
 from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.testbed import wait_until
@@ -514,3 +518,42 @@ def test_replacement_of_an_archive_file_has_a_later_modification_time(testbed, m
     first_time = import_file("adler32:024d0127")
     import_file("adler32:024d0128")
     wait_until(lambda: testbed.run_function("east", os.path.getmtime, mounts[0] / "data/dated") > first_time, 30)
+
+
+def serve_mount_whose_flush_waits_for_the_release(directory):
+    classify_close, close_handle, is_released = Writers.classify_close, OpenFiles.close_handle, threading.Event()
+
+    def classify_late(*arguments, **options):
+        Path(f"{directory}.flushing").touch()
+        is_released.wait()
+        return classify_close(*arguments, **options)
+
+    def close_and_tell(*arguments):
+        close_handle(*arguments)
+        is_released.set()
+        Path(f"{directory}.released").touch()
+
+    Writers.classify_close, OpenFiles.close_handle = classify_late, close_and_tell
+    serve_mount(costage.Client(), str(directory))
+
+
+def test_writer_that_is_killed_as_its_close_begins_replaces_nothing(testbed, tmp_path):
+    path, directory = "/outputs/demo/killed-in-close", tmp_path / "mount"
+
+    def kill_writer():
+        save_output(path, b"old")
+        wait_until(lambda: os.path.ismount(directory))
+        code = "import sys; file = open(sys.argv[1], 'wb'); file.write(b'new'); file.close()"
+        with subprocess.Popen([sys.executable, "-c", code, f"{directory}{path}"]) as writer:
+            wait_until(Path(f"{directory}.flushing").exists)
+            writer.kill()
+        wait_until(Path(f"{directory}.released").exists)
+        return read_version(path)
+
+    directory.mkdir()
+    server = testbed.start_function("east", serve_mount_whose_flush_waits_for_the_release, directory)
+    try:
+        assert testbed.run_function("east", kill_writer) == (b"old", True)
+    finally:
+        testbed.run_command("east", ["fusermount3", "-u", "-z", directory])
+        server.wait_for_result(60)

@@ -65,8 +65,8 @@ class OpenFiles:
         self.directory_locks = DirectoryLocks(self._locks, self.sections)
         self._exclusive_task_indexes: dict[str, int | None] = {}
         """By an output's path, the task that last had an exclusive lock on it."""
-        self._unflushed_nodes: dict[int, Node] = {}
-        """By the id of a writable handle. One that ends without a FLUSH belongs to an interrupted open."""
+        self._unflushed_handle_ids: set[int] = set()
+        """Writable handles before their first FLUSH, or during one. One that ends so had an interrupted caller."""
         self._stale_paths: dict[int, str] = {}
         """By thread id, the path whose open for reading the kernel is about to repeat."""
         self._repeating_writer_ids: set[int] = set()
@@ -93,7 +93,7 @@ class OpenFiles:
         try:
             if is_writable:
                 self._open_for_writing(request, handle, flags)
-                self._unflushed_nodes[request.id] = node
+                self._unflushed_handle_ids.add(request.id)
                 self._record_copy(request.thread_id, node)
             elif not is_output_path(node.path):
                 self.reads.open_archive_file(handle)
@@ -392,7 +392,7 @@ class OpenFiles:
     def flush_file(self, request: FuseRequest) -> Reply:
         """Save here and not in RELEASE, whose result the kernel discards."""
         handle_id, owner_id = abi.FLUSH_IN.unpack_from(request.body)
-        self._unflushed_nodes.pop(handle_id, None)
+        self._unflushed_handle_ids.add(handle_id)
         try:
             if spool := self._find_spool(request):
                 spool.handle_close(request.thread_id, (self.device_id, self._handles[handle_id].node.inode_number))
@@ -403,6 +403,7 @@ class OpenFiles:
                 report_refused_update(self._session, self._locks.lease, self._handles[handle_id].node.path, spool)
             raise
         finally:
+            self._unflushed_handle_ids.discard(handle_id)
             self._locks.release_locks(self._nodes.get_node(request.node_id), owner_id=owner_id)
         return []
 
@@ -505,7 +506,8 @@ class OpenFiles:
         if handle.source:
             handle.source.close()
         with (node := handle.node).lock:
-            spool, was_flushed = handle.spool, self._unflushed_nodes.pop(handle_id, None) is None
+            spool, was_flushed = handle.spool, handle_id not in self._unflushed_handle_ids
+            self._unflushed_handle_ids.discard(handle_id)
             try:
                 if spool and spool.writer_count == 1:
                     spool.is_discarded |= spool.is_unfinished and not was_flushed
