@@ -42,6 +42,10 @@ class ReadLeaseGrantor:
         self._table = ReadLeaseTable(writer.head, earlier_heartbeat_time)
         self._has_confirmation = asyncio.Event()
 
+    def handle_lapse(self) -> None:
+        """Another broker may have led meanwhile, in a term that a reverted etcd member has forgotten."""
+        self._table.record_other_leader(time.monotonic())
+
     @contextlib.contextmanager
     def record_commit(self, changes: Iterable[Change]) -> Iterator[None]:
         paths = filter(None, (find_changed_path(self._state, change) for change in changes))

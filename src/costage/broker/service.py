@@ -63,7 +63,10 @@ class BrokerService:
         match request:
             case RenewReadLease():
                 runner.require_leadership()
-                return read_leases.renew_lease(identity, request)
+                lease = read_leases.renew_lease(identity, request)
+                if self._get_runner() is None:  # The heartbeat thread may just have ended a lapse.
+                    raise NotLeaderError(f"{self._broker.name} has yet to confirm that no other broker has led")
+                return lease
             case StageSegment():
                 return await stage_segment(runner, identity, request)
             case CommitSegments():

@@ -133,6 +133,8 @@ class Term:
                 lapse_count = self._writer.lapse_count
                 await self._recovery.check_head(self._pool, self._content_key)
                 self._checked_lapse_count = lapse_count
+                assert self.read_leases
+                self.read_leases.handle_lapse()
             else:
                 await self._lease_event.wait()
         observers = list(state.observers)

@@ -45,11 +45,14 @@ class ReadLeaseTable:
         """`head` is the term's first delta. No earlier leader sent a successful heartbeat after the given time."""
         self._epoch = head.epoch
         self._required_sequence = self._sent_sequence = self._overdue_sequence = head.sequence
-        self._earlier_expiry_time = earlier_heartbeat_time + READ_LEASE_DURATION * CLOCK_RATE_MARGIN
         self._holders: dict[int, _Holder] = {}
         self._invisible_deltas: deque[_Delta] = deque()
         self._recent_commits: deque[tuple[int, float]] = deque()
         """The sequence and the commit time of each delta after `_overdue_sequence`."""
+        self.record_other_leader(earlier_heartbeat_time)
+
+    def record_other_leader(self, heartbeat_time: float) -> None:
+        self._earlier_expiry_time = heartbeat_time + READ_LEASE_DURATION * CLOCK_RATE_MARGIN
 
     def begin_commit(self, now: float, sequence: int, scopes: Collection[str]) -> None:
         """Call this before the delta is sent, since agents may apply it before the broker learns of its commit."""
