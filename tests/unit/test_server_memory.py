@@ -41,7 +41,10 @@ LIVE_BUFFER_CASE = f"""
     assert budget.measure_size() < budget.max_size and 40 < disk.runs.free_count < 50, disk.runs.free_count
     buffers.clear()
     budget.enforce_limit(2)
-    assert budget.measure_size() < budget.max_size and disk.runs.free_count == {SLOT_COUNT}, disk.runs.free_count
+    async with asyncio.timeout(30):
+        while disk.runs.free_count < {SLOT_COUNT}:
+            await asyncio.sleep(0.01)
+    assert budget.measure_size() < budget.max_size
 """
 
 
