@@ -32,6 +32,7 @@ Single runs on three shared cores, which ran the whole testbed.
 | The slowest other request meanwhile, when the publishing delta also released the replicas and logged each name | 3.0 s; agents' reports timed out |
 | The same, with 100 files released a tick | 1.5 s; accepting the request takes 0.7 s |
 | A contended drive in the scheduler's model, with 110 s of positioning | Reads and writes each get over 39% of the time, with files of 10 s or 2,000 s |
+| One testbed drive with 629 MB to recall and 629 MB to write, and 1.1 s of positioning | Alternating turns of 5.3 to 6.4 s of writes and 6.3 to 7.3 s of reads; 75 s for 63 s of streaming |
 | No writes: 20 simulated runs before and after the change | Equal digests |
 | 430 simulated runs with faults, corrupt writes and cancellations | No violation |
 

@@ -134,3 +134,22 @@ def test_no_file_is_lost_or_published_early_under_faults(cluster, seed):
     advance_until(cluster, lambda: task.is_done and all(each.is_done for each in faults.tasks), timeout=400)
     assert not [path for path in cluster.state.outputs if path.startswith(SOURCE)]
     cluster.wait_for_convergence()
+
+
+def test_recall_goes_to_an_idle_drive_instead_of_the_one_that_writes(cluster, monkeypatch):
+    async def execute_slowly(mover, order):
+        if order.sources:
+            writers.append(mover)
+            await mover.sleep(60.0)
+        return await execute_order(mover, order)
+
+    writers, execute_order = [], cluster.tape.execute_order
+    monkeypatch.setattr(cluster.tape, "execute_order", execute_slowly)
+    start_request(cluster)
+    advance_until(cluster, lambda: writers)
+    cluster.kernel.advance_time(2.0)
+    for other in cluster.movers:
+        if other not in writers:  # The writing mover then reports first.
+            other.crash()
+            cluster.controller.call_later(1.5, cluster.start_process, other)
+    complete_job(cluster, submit_job(cluster, [0], "east"), timeout=20.0)

@@ -1,5 +1,6 @@
 """Group directories and `output_lifetime`, on a broker core."""
 
+import contextlib
 import itertools
 
 import pytest
@@ -141,3 +142,18 @@ def test_new_lifetime_gives_old_outputs_the_longest_notice_which_no_outage_short
     set_lifetime(cluster, None)
     cluster.advance_time(1)
     assert not cluster.state.expiry_notices
+
+
+@pytest.mark.parametrize(
+    ("scopes", "path", "is_allowed"),
+    [
+        *((BOB.scopes, f"/data/{name}/a", True) for name in ("bob", "higgs", "cms/top")),
+        *((BOB.scopes, path, False) for path in ("/data/bob", "/data/cms/a", "/data/higgs2/a", "/bob/a", "/data/a")),
+        (("storage.read:/",), "/data/higgs/a", False),
+        (("storage.create:/data/higgs/skims",), "/data/higgs/a", False),
+        (("storage.create:/", "storage.create:/mc"), "/mc/a", True),
+    ],
+)
+def test_user_archives_only_below_own_names_and_named_scopes(scopes, path, is_allowed):
+    with contextlib.nullcontext() if is_allowed else pytest.raises(AccessDeniedError):
+        replace(BOB, scopes=scopes, groups=(*BOB.groups, "/")).require_archive(path, "/data")
