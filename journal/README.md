@@ -102,6 +102,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [reader-leases](reader-leases.md) | Readers of an output that is replaced |
 | [rebuild-rate](rebuild-rate.md) | What limits a rebuild |
 | [recall-benchmarks](recall-benchmarks.md) | Benchmarks that can detect thrash, the stampede and idle drives |
+| [read-leases](read-leases.md) | Lookups are answered inside the site, and stay linearizable |
 | [recovery](recovery.md) | The search for outputs, which the log archive has replaced |
 | [recovery-quorum](recovery-quorum.md) | Witnesses, confirmed copies and excluded servers, in place of two delays |
 | [rolling-upgrades](rolling-upgrades.md) | Cluster versions, the schema snapshot, and a directory for each release |

@@ -8,7 +8,7 @@
 | A thread in the broker | Not built. The search is Python, so each of the loop's system calls would wait 5 ms for the GIL. |
 | Slices of 250 names on the loop | Chosen. The archive's names change only with the catalog, so a search can pause, and the request is handled again with its result. |
 
-| `python -m benchmarks.control.large_glob`, one run each on 3 cores of a busy machine | Median save alone | Beside repeated globs | A glob |
+| `control.large_glob` (now part of `control.names save`), one run each on 3 cores of a busy machine | Median save alone | Beside repeated globs | A glob |
 | --- | --- | --- | --- |
 | Whole searches | 0.224 s | 7.07 s | 1.7 s |
 | Slices | 0.221 s | 0.271 s | 3.9 s |
