@@ -71,3 +71,11 @@ The batches free a source's buffers at once. They were not kept, because 48 MiB 
 
 `disks rebuild --disk-count 15 --disks-per-host 3 --file-count 15` gave 39 and 38 MB/s, against 43 to 45 before: scheduled merges sync once for each run. Each of the two
 destination disks spent 13 s of 32 on merges, 4.5 s on the first write and 12 s on its readers. **Only an append in place can approach 150 MB/s.**
+
+## Tried and not kept
+
+| Idea | Finding |
+| --- | --- |
+| For the first 0.25 s of a disk's report that it is slow, move only the loads that are due soon | Half of 154 such reports ended within 0.08 s. Simulated with 1% of the operations delayed: 6.9 to 5.9%, and no change without those delays. No real run. |
+| A fetch loads its next run two blocks ahead instead of a whole run ahead | Seven fills beside a scan at 11%, on disks 86% busy: 5.7 and 5.8 s against 5.8 and 5.5. The scan did not wait either way. |
+| 80 instead of 64 run buffers | Simulated: 1.4 to 1.1%, 1.4 to 1.4% and 7.5 to 4.5%. Not built: they would have to come from the write buffers and the scrubber's. |

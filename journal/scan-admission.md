@@ -24,3 +24,12 @@ A mean makespan has a standard error of 10 to 25 s. Rows 1 to 3 used an earlier,
 `benchmarks.disks waiting --file-count 12 --file-size 750MB --patterns sparse --interfaces api` now declares 35%, and is admitted with 7 workers instead of 12. The slowest
 waited 4.1% without a fault and 3.4% beside a slow disk (one run each, on 3 cores of a busy machine). Part of that gain is the servers' earlier runs. **A job without
 tasks that declares nothing and exceeds its site is still admitted:** it runs alone, misses its rate, and gets a notice.
+
+## After the loss of a disk
+
+In three real runs at bc1a7829, 7 of the 20 jobs that missed their rate were scans at a site with a failed disk and a peak of 84 to 93% disk time.
+With five hosts and 8+2 stripes, a lost disk's cells can move only to its three neighbors, which then carry a third more than the rest. In a traced rebuild, they were
+the disks that vector scans waited for. `scan_rate` now follows the busiest disk of those layouts until their files are gone: 10.5 instead of 13.3 disks' rate.
+It limits only which scans run together, not one job's rate or sources.
+
+The simulated makespan of seeds 1 to 10 went from 331 to 334 s, which is within the noise. **The simulator has no waits, and no real run has shown the gain yet.**

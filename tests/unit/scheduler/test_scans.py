@@ -39,6 +39,26 @@ def test_buffers_limit_the_scans_that_run_together(create_model, run_memory, run
     model.wait_for_state(job_ids[-1], "completed")
 
 
+def test_scans_are_limited_by_the_disks_that_have_taken_the_cells_of_a_lost_one(create_model):
+    hosts = (Server(count=20, capacity=10**10, rate=400e6, disks_per_host=4),)
+    sites = Site("archive", 0, (Server(capacity=10**6),)), Site("east", 100, hosts)
+    model = create_model({"a": 200}, sites=sites, server_lost_timeout=5.0)
+    model.sites["east"].disk_rate, model.sites["east"].run_memory = 200e6, 1000 * MIB
+    model.run_job("/data/a", kind=JobKind.STAGE)
+
+    def count_waiting_scans():
+        job_ids = [submit_scan(model, 0.25, rate=25e6, worker_count=4) for _ in range(6)]
+        model.advance(2)
+        waiting_count = [model.get_job(job_id).reason_code for job_id in job_ids].count("scan_rate")
+        model.wait_for_state(job_ids[-1], "completed")
+        return waiting_count
+
+    assert count_waiting_scans() == 0
+    model.sites["east"].stopped_servers.add("server-east-19")
+    model.advance(60)
+    assert count_waiting_scans() == 1
+
+
 def test_sequential_jobs_are_not_limited_by_buffers(create_model):
     model = create_disk_model(create_model, 40 * MIB)
     job_ids = [submit_scan(model, 1, worker_count=10) for _ in range(3)]

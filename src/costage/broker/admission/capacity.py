@@ -63,6 +63,7 @@ class CapacityForecast:
         """By site with hard disks, their median streaming rate."""
         self._scan_fractions: dict[str, float] = {}
         self._disk_counts: dict[str, tuple[int, int, int]] = {}
+        self._balances: dict[str, float] = {}
         self.version = 0
         """Changes with the servers and layouts."""
         context.state.observers.append(self._observe_change)
@@ -71,6 +72,7 @@ class CapacityForecast:
         if isinstance(new or old, Server | Layout):
             self._ceilings, self._layout_rates = {}, {}
             self._disk_counts.clear()
+            self._balances.clear()
             self.version += 1
 
     def handle_agent_report(self, now: float, report: AgentReport) -> None:
@@ -133,13 +135,26 @@ class CapacityForecast:
         write_count = min(report.writing_disk_count if report else 0, _MAX_WRITE_FRACTION * count)
         return count - max(self._context.config.headroom * count, write_count)
 
-    def _count_scan_disks(self, site: str) -> float:
+    def count_scan_disks(self, site: str) -> float:
         if site not in self._scan_fractions:
             return math.inf
         return self._count_disks(site)[2] * self._scan_fractions[site]
 
     def forecast_scan_rate(self, site: str) -> float:
-        return self._count_scan_disks(site) * self.disk_rates.get(site, 1)
+        return self.count_scan_disks(site) * self._compute_balance(site) * self.disk_rates.get(site, 1)
+
+    def _compute_balance(self, site: str) -> float:
+        """Return the mean disk's load over the busiest one's, in the layouts that a disk's loss has left uneven.
+
+        Its cells can move only within its host. A scan waits for its busiest disk.
+        """
+        if site not in self._balances:
+            active_layouts = self._context.servers.list_active_layouts(site)
+            server_sets = [set(layout.servers) for layout in active_layouts]
+            layouts = [each for each in self._context.state.layouts.values() if set(each.servers) in server_sets]
+            shares = [list(each.read_shares.values()) for each in layouts if each not in active_layouts]
+            self._balances[site] = min((statistics.fmean(each) / max(each) for each in shares), default=1.0)
+        return self._balances[site]
 
     def get_streaming_ceiling(self, site: str, dataset_size: int, read_fraction: float | None) -> float:
         """Return the rate that the site's hard disks give readers, unless its memory holds the dataset."""
@@ -148,7 +163,7 @@ class CapacityForecast:
             return math.inf
         usable_count, fraction = (1 - self._context.config.headroom) * disk_count, read_fraction or 1
         if fraction * SPARSE_FACTOR < 1:
-            usable_count = min(usable_count, self._count_scan_disks(site))
+            usable_count = min(usable_count, self.count_scan_disks(site))
         return usable_count * max(self.disk_rates[site], _MIN_HEALTHY_DISK_RATE) * fraction
 
     def get_disk_rate(self, site: str) -> float:

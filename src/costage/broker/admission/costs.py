@@ -193,9 +193,7 @@ class CostModel:
     def _count_usable_disks(self, job: Job, site: str) -> float:
         forecast = self._forecast
         if self.has_hard_disks(site) and self.may_be_sparse(job, site):
-            return min(
-                forecast.forecast_disk_count(site), forecast.forecast_scan_rate(site) / forecast.disk_rates[site]
-            )
+            return min(forecast.forecast_disk_count(site), forecast.count_scan_disks(site))
         return forecast.forecast_disk_count(site)
 
     def compute_disk_fraction(self, proposal: Proposal) -> float:
