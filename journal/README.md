@@ -57,6 +57,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [full-size-runs](full-size-runs.md) | Both full-size runs on separate machines, and their next limits |
 | [gateway](gateway.md) | The gateway |
 | [gateway-failures](gateway-failures.md) | A dead gateway cannot report its failed reads |
+| [gateway-processes](gateway-processes.md) | A gateway process for each core |
 | [goodput-after-the-redesign](goodput-after-the-redesign.md) | Real runs of the main benchmark, change by change |
 | [hard-disks](hard-disks.md) | Hosts and modelled hard disks in the testbed |
 | [histories-after-the-rewrites](histories-after-the-rewrites.md) | Histories after the rewrites |
@@ -153,4 +154,5 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [worker-metering](worker-metering.md) | Measuring a worker's waiting |
 | [worker-results](worker-results.md) | When a worker's result is whole |
 | [write-path](write-path.md) | Recalls and saves at the rate of drives and links |
+| [xroot](xroot.md) | `root://` in the gateway and in each supervisor |
 | [year-of-outputs](year-of-outputs.md) | What a year at 2 million outputs a day costs |

@@ -9,7 +9,6 @@ import socket
 import sys
 import zlib
 
-import psutil
 import pytest
 
 import costage
@@ -17,6 +16,7 @@ from benchmarks.root_analysis import MACRO_PATH
 from costage.access.xroot.requests import HANDSHAKE
 from costage.access.xroot.urls import format_url
 from costage.model.identity import Identity
+from costage.model.processes import list_descendants, read_process_file
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, User, wait_until
 from costage.testbed.interfaces import get_gateway_address
 from costage.testbed.tape_content import generate_content, matches_content
@@ -337,8 +337,12 @@ def test_port_refuses_other_accounts_and_hosts_and_its_loss_ends_the_run(testbed
     if testbed.get_status().shaped:
         assert not testbed.run_function("archive", receive_handshake, (host, int(port)))
 
-    processes = psutil.Process(testbed.get_status().supervisor_pid).children(recursive=True)
-    (server,) = (each for each in processes if "costage.worker.xroot_server" in each.cmdline())
-    server.send_signal(signal.SIGKILL)
+    (server_id,) = (
+        process_id
+        for process_id in list_descendants(testbed.get_status().supervisor_pid)
+        if b"costage.worker.xroot_server" in read_process_file(process_id, "cmdline")
+        and f"COSTAGE_JOB_ID={job_id}\0".encode() in read_process_file(process_id, "environ")
+    )
+    os.kill(server_id, signal.SIGKILL)
     status, _ = wait_for_job(testbed, job_id)
     assert "the root:// server exited" in status["reason"]
