@@ -576,3 +576,15 @@ def test_drained_and_stopped_servers_add_no_output_space(cluster):
     cluster.advance_time(LOST_TIMEOUT + 5)
     space = cluster.core.context.space
     assert space.get_data_capacity("east", with_lost_servers=True) == space.get_data_capacity("east")
+
+
+def test_time_without_any_agent_pauses_the_timeout_of_a_silent_server(cluster):
+    cluster.stopped.add("east-0")
+    cluster.advance_time(LOST_TIMEOUT / 2)
+    cluster.stopped_agents.update(SITES)
+    cluster.advance_time(2 * LOST_TIMEOUT)
+    cluster.stopped_agents.clear()
+    cluster.advance_time(LOST_TIMEOUT / 4)
+    assert cluster.state.servers["east-0"].state == "unreachable"
+    cluster.advance_time(LOST_TIMEOUT / 4 + 2)
+    assert cluster.state.servers["east-0"].state == "lost"

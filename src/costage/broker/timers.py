@@ -41,6 +41,11 @@ class TimerTable:
         timer.measured_at, timer.duration = now, now - (timer.started_at if since is None else since)
         return timer.duration + self._get_inherited_duration(now, key)
 
+    def pause_timer(self, now: float, key: str) -> None:
+        """Do not count the time since the latest measurement. Only for timers that are measured without `since`."""
+        if timer := self._running.get(key):
+            timer.started_at, timer.measured_at = now - timer.duration, now
+
     def reset_timer(self, key: str) -> None:
         if self._running.pop(key, None):
             self._inherited.pop(key, None)

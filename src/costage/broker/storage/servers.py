@@ -124,7 +124,8 @@ class ServerMonitor:
         for name, failing_sites in self._failing_sites.items():
             server, key = context.state.servers[name], f"unreachable/{name}"
             if not reachable_sites:
-                context.timers.reset_timer(key)
+                context.timers.pause_timer(now, key)
+                failing_sites.clear()
             if not reachable_sites or not reachable_sites <= failing_sites or server.state is ServerState.LOST:
                 continue
             failing_since = now - context.timers.measure_duration(now, key)
