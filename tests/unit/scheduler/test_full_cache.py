@@ -11,7 +11,7 @@ from costage.model.records import Replica, ReplicaState
 from costage.mover.scheduler import DriveScheduler
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import CancelJob
-from costage.testbed.topology import LinkConditions, Server, Site, Tape
+from costage.testbed.topology import Link, LinkConditions, Server, Site, Tape
 
 ONE_CACHE_SITES = (Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, (Server(count=5, capacity=10**9),)))
 TWO_CACHE_SITES = (*ONE_CACHE_SITES, Site("west", 10, (Server(count=5, capacity=5 * 10**8),)))
@@ -109,6 +109,20 @@ def test_readers_move_to_other_copies_of_the_files_whose_space_an_output_needs(p
     assert saved_times[0] < started_at + model.config.server_lost_timeout / 2
     assert not any(model.wait_for_state(job_id, "completed").notices for job_id in job_ids)
     assert model.summarize_tape().amplification == 1
+
+
+def test_file_that_an_output_displaces_gets_a_copy_behind_a_link_that_carries_its_reader(create_model):
+    sites = (*TWO_CACHE_SITES, Site("north", 0, (Server(count=5, capacity=15 * 10**7),)))
+    links = (Link(sites=("north", "east"), rate=10**6),)
+    model, saved_times = create_model({"a": 74}, sites=sites, links=links, recall_window=86400), []
+    model.run_job("/data/a/000*", kind=JobKind.STAGE, site="north")
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    job_id = model.submit("/data/a", runtime=100)
+    started_at = model.wait_for_state(job_id, "running").started_at
+    model.outputs.save_output(model.state.job_plans[job_id], 5 * 10**8, lambda: saved_times.append(model.now))
+    model.advance_until(lambda: saved_times)
+    assert saved_times[-1] < started_at + model.config.server_lost_timeout / 2
+    assert not model.wait_for_state(job_id, "completed").notices
 
 
 @pytest.fixture
@@ -267,19 +281,6 @@ def test_claimant_takes_the_space_of_unneeded_files_while_it_waits_for_pinned_sp
     ended_at = model.wait_for_state(first_id, "completed").ended_at
     # The link needs 13 s for all of the files that the job reads locally.
     assert model.wait_for_state(job_id, "running").started_at < ended_at + 8
-
-
-def test_claim_does_not_hold_against_a_job_that_the_plan_runs_earlier(create_model):
-    model = create_model({"a": 70, "b": 70}, sites=ONE_CACHE_SITES)
-    scheduler, job_ids = model.core.scheduler, [model.submit("/data/a"), model.submit("/data/b")]
-    [claimant], [other] = (scheduler._feasibility.list_idle_plans(scheduler.inputs.get_input(key)) for key in job_ids)
-    space = scheduler._space
-    assert space.claim_space(model.now, claimant) and not space.claim_space(model.now, other)
-    assert space.get_spare_size("east", job_ids[1]) == 0
-    space.positions = {job_ids[1]: 0, job_ids[0]: 1}
-    assert space.claim_space(model.now + 1, other) and not space.claim_space(model.now + 1, claimant)
-    space.release_claims(job_ids[1])
-    assert space.claim_space(model.now + 2, claimant) and space.claims["east"].claimed_at == model.now
 
 
 def test_deadlocked_job_is_not_refused_while_another_site_can_take_what_outputs_displace(create_model):

@@ -47,11 +47,10 @@ def test_plan_passes_over_neither_a_priority_nor_for_long_over_the_first_job():
     planner, model = ReadPlanner(SimpleNamespace(state=state), max_delay=100), build_whole_jobs([1, 0, 0])
     groups = [SimpleNamespace(model=group, file_ids=np.array([index])) for index, group in enumerate(model.groups)]
     planner.set_model(model, groups, [1, 2, 3])
-    assert planner.order_queue(0, [1, 2, 3], 0) == planner.order_queue(100, [1, 2, 3], 100) == [2, 3, 1]
-    assert planner.order_queue(101, [1, 2, 3], 100) == [2, 3, 1]  # Without arrivals, its turn is certain.
-    assert planner.order_queue(101, [1, 2, 3], 101) == [1, 2, 3]
+    assert planner.order_queue(0, [1, 2, 3]) == planner.order_queue(100, [1, 2, 3]) == [2, 3, 1]
+    assert planner.order_queue(101, [1, 2, 3]) == [1, 2, 3]
     statuses[3].priority = 1
-    assert planner.order_queue(102, [3, 1, 2], 102)[0] == 3
+    assert planner.order_queue(102, [3, 1, 2])[0] == 3
 
 
 def test_job_with_a_complete_dataset_precedes_tasks_that_could_start_sooner():
@@ -63,4 +62,4 @@ def test_job_with_a_complete_dataset_precedes_tasks_that_could_start_sooner():
     file_groups = [SimpleNamespace(model=group, file_ids=np.array([index])) for index, group in enumerate(groups)]
     planner.set_model(build_model(jobs, groups), file_groups, [1, 2])
     assert planner.search.best_schedule.start_times[0] < planner.search.best_schedule.start_times[1]
-    assert planner.order_queue(0, [1, 2], 0) == [2, 1]
+    assert planner.order_queue(0, [1, 2]) == [2, 1]

@@ -27,8 +27,6 @@ _UNMEASURED_FACTOR = 4.0
 """That of a scan of a quarter of each file. A job that has just started is booked at no less, which staggers starts."""
 MAX_MOUNT_SPAN_RATE, _MAX_REMOTE_SPAN_RATE = 500e6, 250e6
 """What one worker's mount fetches in a second, gaps included, from its own site and over a link."""
-_MAX_START_FRACTION = 0.8
-"""The most of a site's disks that a guessed cost claims. With all of them, one task of another job would block it."""
 _MAX_HISTORY_LENGTH = 20_000
 _SAVED_TOLERANCE = 0.1
 """A cost is committed again once it has changed by this fraction."""
@@ -242,7 +240,6 @@ class CostModel:
         rate = job.rate if rate is None else rate
         can_narrow = job.spec.files_per_task and worker_count > 1 and self.get_known_cost(job)
         demand: dict[Resource, float] = {}
-        max_fraction = _MAX_START_FRACTION if run_time is None and not self.get_known_cost(job) else 1
         if job.spec.kind is JobKind.COMPUTE:
             demand[Resource(WaitCause.SLOTS, site)] = worker_count * job.slots_per_worker
         for source, load in proposal.compute_loads(worker_count).items():
@@ -253,9 +250,9 @@ class CostModel:
                         case WaitCause.LINK:
                             amount = max(min(amount, self.get_link_ceiling(resource)), peak_rate)
                         case WaitCause.DISK_TIME:
-                            amount = min(amount, max_fraction * forecast.forecast_disk_count(source))
+                            amount = min(amount, forecast.forecast_disk_count(source))
                         case WaitCause.SCAN_RATE:
-                            amount = min(amount, max_fraction * forecast.forecast_scan_rate(source))
+                            amount = min(amount, forecast.forecast_scan_rate(source))
                     demand[resource] = amount
         return demand
 

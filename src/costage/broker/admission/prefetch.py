@@ -69,8 +69,6 @@ class TapePrefetcher:
         """By cartridge, that of the latest request."""
         self._first_job = 0, math.inf
         """The id of the first job with cold files, and since when none has been requested for it."""
-        self.arrival_time = 0.0
-        """When a job last joined the first ones. Only a stream of such jobs could delay another for ever."""
         self._unserved_id: int | None = None
         self.is_short_of_space = False
 
@@ -86,7 +84,6 @@ class TapePrefetcher:
 
     def set_requests(self, now: float, requests: list[PrefetchRequest]) -> None:
         """`requests` has the waiting jobs in queue order, and then the running ones."""
-        previous_ids = {each.job_input.job.job_id for each in self._requests}
         self._all_requests, self._requests, self._cartridges, self.has_requests = requests, [], {}, True
         self._limit_buffer()
         file_count = cartridge_count = self.cold_size = 0
@@ -100,8 +97,6 @@ class TapePrefetcher:
                     self._cartridges[job_input.job.job_id] = cartridges
                     self.cold_size += int(job_input.sizes[is_cold].sum())
                 file_count, cartridge_count = file_count + len(request.is_needed), cartridge_count + len(cartridges)
-        if any(each.job_input.job.job_id not in previous_ids for each in self._requests):
-            self.arrival_time = now
         self._space.deadlock_check = DeadlockCheck(self._index, self._requests)
         if self._unserved_id not in self._cartridges:
             self._unserved_id = None
@@ -109,7 +104,7 @@ class TapePrefetcher:
         if (first_id := next(filter(self._cartridges.__contains__, waiting_ids), 0)) != self._first_job[0]:
             self._next_model_time *= bool(self._first_job[0])
             self._first_job = first_id, now
-        elif first_id and self.arrival_time > self._first_job[1] + _MAX_WAIT_FACTOR * self._tape.max_wait_time:
+        elif first_id and now > self._first_job[1] + _MAX_WAIT_FACTOR * self._tape.max_wait_time:
             self._unserved_id, self._first_job = first_id, (first_id, now)
 
     def _get_buffer_capacity(self) -> float:

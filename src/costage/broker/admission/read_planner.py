@@ -29,7 +29,7 @@ def _exceeds_site_cache(model: ReadModel) -> bool:
 
 class ReadPlanner:
     def __init__(self, context: BrokerContext, max_delay: float) -> None:
-        """`max_delay` is for how long new jobs may join a plan that passes over the first job of a site."""
+        """`max_delay` is for how long the plan may pass over the first job of a site."""
         self._context, self._max_delay = context, max_delay
         self._generator, self._slice_count = random.Random(0), 0
         self._job_ids: list[int] = []
@@ -83,11 +83,8 @@ class ReadPlanner:
         steps = ([self.groups[index] for index in step] for step in (self.search.best_plan if self.search else ()))
         return [step for step in steps if step[0].model.cartridge]
 
-    def order_queue(self, now: float, job_ids: Sequence[int], arrival_time: float) -> list[int]:
-        """While space is scarce, put the first jobs of each site into the order of their planned starts.
-
-        `arrival_time` is when the latest job joined the plan.
-        """
+    def order_queue(self, now: float, job_ids: Sequence[int]) -> list[int]:
+        """While space is scarce, put the first jobs of each site into the order of their planned starts."""
         state, counts, front_ids, first_job_times = self._context.state, Counter[str](), [], {}
         if not (self.search and self.is_space_scarce):
             self._first_job_times = {}
@@ -97,7 +94,7 @@ class ReadPlanner:
             counts[site := state.jobs[job_id].site] += 1
             if counts[site] == 1:
                 first_job_times[job_id] = since = self._first_job_times.get(job_id, now)
-                if arrival_time > since + self._max_delay:
+                if now > since + self._max_delay:
                     start_times[job_id] = -math.inf
             if counts[site] <= FRONT_JOB_COUNT:
                 front_ids.append(job_id)

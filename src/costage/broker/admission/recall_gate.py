@@ -112,11 +112,7 @@ class RecallGate:
         return WaitReason(WaitCause.STAGING, text)
 
     def order_queue(self, now: float, job_ids: list[int]) -> list[int]:
-        return self._prefetcher.planner.order_queue(now, job_ids, self._prefetcher.arrival_time)
-
-    @property
-    def has_planned_order(self) -> bool:
-        return self._prefetcher.planner.is_space_scarce
+        return self._prefetcher.planner.order_queue(now, job_ids)
 
     def has_drives(self, now: float) -> bool:
         return bool(self._tape.get_drives(now))

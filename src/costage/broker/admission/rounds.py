@@ -187,11 +187,8 @@ class PlanningRound:
         job_ids = lifecycle.fair_share.advance_queue(self.timeline.now, job_ids, lifecycle.assessments)
         self._fair_positions = dict(zip(job_ids, itertools.count()))
         job_ids = self.decider.gate.order_queue(self.timeline.now, job_ids)
-        if self.decider.gate.has_planned_order:
-            self._space.positions = dict(zip(job_ids, itertools.count()))
-        else:
-            claimant_ids = sorted({claim.job_id for claim in self._space.claims.values()})
-            job_ids, self._space.positions = list(dict.fromkeys([*claimant_ids, *job_ids])), {}
+        claimant_ids = sorted({claim.job_id for claim in self._space.claims.values()})
+        job_ids = list(dict.fromkeys([*claimant_ids, *job_ids]))
         yield len(job_ids) / 500
         yield from self._update_eviction_order(job_ids)
         self.queue_order = job_ids

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from costage.broker.admission.deadlocks import DeadlockCheck
-from costage.broker.cache.eviction import REDELIVERABLE, UNNEEDED, UNPINNED, Allowance, Tier
+from costage.broker.cache.eviction import RECALLABLE, REDELIVERABLE, UNNEEDED, UNPINNED, Allowance, Tier
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.cache.space import CacheSpace, Contents
 from costage.broker.cache.staging import Stager
@@ -21,6 +21,8 @@ from costage.model.striping.geometry import get_stored_size
 from costage.model.units import format_size
 
 _RETRY_FRACTION = 0.8
+_MAX_DISPLACED_COUNT = 32
+"""In one round, since each is tried for each job that pins it."""
 _FREE_SPACE = Allowance(-1)
 """It evicts nothing."""
 USABLE_FRACTION = 0.85
@@ -55,10 +57,6 @@ class SpacePlanner:
         self._context, self._index, self.cache, self._stager = context, index, cache, stager
         self._bookings, self._find_needed = table.bookings, table.find_needed_files
         self.claims: dict[str, SpaceClaim] = {}
-        self._claim_times: dict[int, float] = {}
-        """By job id, the time of its first claim, which counts again if an earlier job has had the claim meanwhile."""
-        self.positions: dict[int, int] = {}
-        """By job id, in the order of the read plan; empty without one. A claim does not hold against earlier jobs."""
         self.allowances = Allowance(0, cache.order.short_deferral), UNNEEDED, REDELIVERABLE
         """In the order in which they are tried, each at all sites."""
         self._budget_limits: dict[tuple[str, Allowance], float] = {}
@@ -132,10 +130,6 @@ class SpacePlanner:
     def begin_round(self) -> None:
         """Sum the declared output sizes of the bookings at the two sites that will store each."""
         context, self._output_sizes, self._budget_limits = self._context, Counter(), {}
-        statuses = context.state.job_statuses
-        self._claim_times = {
-            key: time for key, time in self._claim_times.items() if key in statuses and not statuses[key].state.is_final
-        }
         for site in self._index.site_bits:
             self._output_sites[site] = [
                 each.site for each in context.servers.list_output_layouts(context.config, site, 0)[:2]
@@ -156,18 +150,12 @@ class SpacePlanner:
         factor = self.cache.estimate_capacity(site) / size
         return self.cache.fits_empty_site({name: int(factor * each) for name, each in demand.items()})
 
-    def _find_prior_claim(self, site: str, job_id: int | None) -> SpaceClaim | None:
-        """Return another job's claim that holds against this one."""
-        if not (claim := self.claims.get(site)) or claim.job_id == job_id:
-            return None
-        is_earlier = job_id is not None and self.positions.get(job_id, math.inf) < self.positions.get(claim.job_id, 0)
-        return None if is_earlier else claim
-
     def get_spare_size(self, site: str, job_id: int | None = None) -> float:
-        return max(claim.spare_size, 0) if (claim := self._find_prior_claim(site, job_id)) else math.inf
+        claim = self.claims.get(site)
+        return max(claim.spare_size, 0) if claim and claim.job_id != job_id else math.inf
 
     def use_spare_size(self, site: str, size: float, job_id: int | None = None) -> None:
-        if claim := self._find_prior_claim(site, job_id):
+        if (claim := self.claims.get(site)) and claim.job_id != job_id:
             claim.spare_size -= size
 
     def estimate_budget(self, now: float, job_input: JobInput, allowance: Allowance, site: str) -> float:
@@ -311,18 +299,23 @@ class SpacePlanner:
             file_ids |= pinned_ids
         return blockers
 
-    def displace_files(self, now: float, site: str, blockers: list[Booking], size: int) -> None:
-        """Choose `size` of the files that `blockers` pin at `site`, and copy those that no other site has."""
-        index, bit = self._index, self._index.site_bits[site]
-        proposals = [each.proposal for each in blockers if not each.job.spec.files_per_task]
-        if not proposals:
+    def displace_files(self, now: float, site: str, blockers: list[Booking], interval: float) -> None:
+        """Choose pinned files whose space the waiting output needs, and copy them to other sites.
+
+        A link may not carry the readers of a file, so each `interval` of the wait adds one, and a copy of each.
+        """
+        index, bit, stager = self._index, self._index.site_bits[site], self._stager
+        if not (proposals := [each.proposal for each in blockers if not each.job.spec.files_per_task]):
             return
         file_ids = np.unique(np.concatenate([each.job_input.file_ids[each.sources == bit] for each in proposals]))
         file_ids = file_ids[(index.sealed[file_ids] & bit > 0) & (index.durable[file_ids] == 0)]
         has_copy = index.sealed[file_ids] | index.incomplete[file_ids] | index.pending[file_ids] > bit
         file_ids = file_ids[(~has_copy).argsort(kind="stable")]
-        file_ids = self.displaced_ids[site] = file_ids[: index.sizes[file_ids].cumsum().searchsorted(size) + 1]
-        self._stager.copy_replicas(now, site, file_ids[index.sealed[file_ids] == bit].tolist(), UNNEEDED)
+        count = int(index.sizes[file_ids].cumsum().searchsorted(stager.get_overdue_demand(now, site, 0).total())) + 1
+        retry_count = sum(bool(stager.get_overdue_demand(now, site, factor * interval)) for factor in range(2, 10))
+        file_ids = self.displaced_ids[site] = file_ids[: min(count + retry_count, _MAX_DISPLACED_COUNT)]
+        copied_ids = file_ids if retry_count else file_ids[index.sealed[file_ids] == bit]
+        stager.copy_replicas(now, site, copied_ids.tolist(), RECALLABLE if retry_count > 1 else UNNEEDED)
 
     def sum_pinned_size(self, site: str) -> int:
         return sum(each.proposal.uses[site].size for each in self._bookings.values() if site in each.proposal.uses)
@@ -342,15 +335,12 @@ class SpacePlanner:
     def claim_space(self, now: float, proposal: Proposal) -> bool:
         """Return whether the job holds the claim at each site of `proposal`."""
         job = proposal.job
-        if any(self._find_prior_claim(site, job.job_id) for site in proposal.uses):
+        if any(self.claims[site].job_id != job.job_id for site in self.claims.keys() & proposal.uses):
             return False
-        other_ids = {self.claims[site].job_id for site in self.claims.keys() & proposal.uses} - {job.job_id}
-        self.claims = {site: claim for site, claim in self.claims.items() if claim.job_id not in other_ids}
-        claimed_at = self._claim_times.setdefault(job.job_id, now)
         for site in proposal.uses.keys() - self.claims.keys():
             # Files spread unevenly over servers, so the job may need more than its size.
             size = 1.2 * proposal.uses[site].size + (job.spec.output_size or 0)
-            self.claims[site] = SpaceClaim(job.job_id, claimed_at, self.get_input_capacity(site) - size, now)
+            self.claims[site] = SpaceClaim(job.job_id, now, self.get_input_capacity(site) - size, now)
         return True
 
     def gather_files(self, now: float, plan: Proposal) -> None:
@@ -385,7 +375,6 @@ class SpacePlanner:
         return self.cache.select_victims(now, site, demand, allowance, kept_ids, allows_shortfall=allows_shortfall)
 
     def release_claims(self, job_id: int) -> None:
-        self._claim_times.pop(job_id, None)
         self.claims = {site: claim for site, claim in self.claims.items() if claim.job_id != job_id}
 
     def record_admission(self, proposal: Proposal) -> None:

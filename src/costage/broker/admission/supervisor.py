@@ -19,7 +19,7 @@ from costage.broker.cache.eviction import RECALLABLE, UNNEEDED, UNPINNED
 from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 from costage.broker.cache.staging import Stager
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
-from costage.broker.jobs.bookings import Booking, build_proposal
+from costage.broker.jobs.bookings import Booking, Proposal, build_proposal
 from costage.broker.jobs.lifecycle import JobLifecycle
 from costage.broker.jobs.reasons import Reason, WaitCause, describe_silence
 from costage.broker.tape.dispatch import RecallDispatcher
@@ -89,21 +89,30 @@ class Replanner:
             self._repair_sources(booker, booking, is_missing)
 
     def _leave_displaced_files(self, booker: Booker, booking: Booking) -> bool:
-        """Read the files whose space an output needs from other sites, and return whether their links allow that."""
-        index, proposal, job_id = self._index, booking.proposal, booking.job.job_id
-        file_ids, sources = proposal.job_input.file_ids, proposal.sources.copy()
-        for site, displaced_ids in booker.space.displaced_ids.items():
-            is_displaced = (proposal.sources == index.site_bits[site]) & np.isin(file_ids, displaced_ids)
-            for bit in (bit for name, bit in index.site_bits.items() if name != site):
-                sources[is_displaced & (index.get_reachable(file_ids) & bit > 0)] = bit
-        if (sources == proposal.sources).all():
-            return False
-        moved = build_proposal(index, proposal.job_input, proposal.site, sources)
-        demand = booker.costs.compute_demand(moved, booking.held_worker_count)
-        links = (key for key in demand if key.kind is WaitCause.LINK)
-        if is_feasible := all(demand[key] <= booker.timeline.get_free_amount(job_id, key) for key in links):
-            booker.update_booking(booking, Staging(moved))
-        return is_feasible
+        """Read the files whose space an output needs from other sites, and return whether any link allows that."""
+        index, proposal, timeline = self._index, booking.proposal, booker.timeline
+        job_input, get_capacity = proposal.job_input, partial(timeline.get_free_amount, booking.job.job_id)
+
+        def fits_link(moved: Proposal, source: str) -> bool:
+            """A job that has not started waits for other jobs' readers, as it does for their slots."""
+            link = Resource(WaitCause.LINK, source, moved.site)
+            rate = booker.costs.compute_demand(moved, booking.held_worker_count).get(link, 0)
+            return not rate or rate <= (timeline.capacities[link] if booking.started_at is None else get_capacity(link))
+
+        for site, file_ids in booker.space.displaced_ids.items():
+            is_displaced = (proposal.sources == index.site_bits[site]) & np.isin(job_input.file_ids, file_ids)
+            for file_index in np.flatnonzero(is_displaced).tolist():
+                for source in index.list_sites(index.get_reachable(job_input.file_ids[[file_index]])):
+                    sources = proposal.sources.copy()
+                    sources[file_index] = index.site_bits[source]
+                    if source != site and fits_link(
+                        moved := build_proposal(index, job_input, proposal.site, sources), source
+                    ):
+                        proposal = moved
+                        break
+        if has_moved := proposal is not booking.proposal:
+            booker.update_booking(booking, Staging(proposal))
+        return has_moved
 
     def _leave_closed_site(self, now: float, booking: Booking) -> bool:
         """Requeue a task job whose site has lost the slots for even one worker, and return whether it did."""
@@ -213,7 +222,7 @@ class Replanner:
         for site in self._index.site_bits:
             if blockers := space.list_output_blockers(now, site, timeout / 10):
                 space.closed_until[site] = now + SILENCE_TIMEOUT
-                space.displace_files(now, site, blockers, stager.get_overdue_demand(now, site, timeout / 10).total())
+                space.displace_files(now, site, blockers, timeout / 10)
             for booking in space.list_output_blockers(now, site, timeout):
                 end_time = (booking.started_at or math.inf) + self._lifecycle.runtimes.predict_runtime(booking.job)
                 if end_time < now + timeout and stager.may_outputs_wait(now, site, 2 * timeout):
