@@ -1,18 +1,17 @@
 """What reads outside jobs cost the links and the drives."""
 
 import json
-import multiprocessing
 import time
 
 import fsspec
 import pytest
 
 import costage
+from benchmarks.hot_file import FILE_SIZE, count_copies, read_at_once, stage_remotely
 from costage.agent.best_effort import BURST_TIME
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 
-FILE_SIZE = 5_000_000
 READER_COUNT = 20
 
 
@@ -22,36 +21,9 @@ def topology():
     return Topology(sites, tape=Tape(drives=2, mount_time=0.5, seek_time=0.0))
 
 
-def stage_remotely(testbed, path, size=FILE_SIZE):
-    testbed.archive_files([ArchiveFile(path, size, "hot")])
-    testbed.run_command("east", ["costage", "stage", path, "--site", "archive", "--wait"], check=True)
-
-
-def count_link_bytes(testbed):
-    return sum(link.byte_count for link in testbed.get_status().links if link.destination == "east")
-
-
-def read_file(path, barrier=None):
-    if barrier:
-        barrier.wait()
-    assert costage.open(path).read() == generate_content(path, 0, FILE_SIZE)
-
-
-def read_at_once(path, reader_count):
-    barrier = (context := multiprocessing.get_context("fork")).Barrier(reader_count)
-    processes = [context.Process(target=read_file, args=(path, barrier)) for _ in range(reader_count)]
-    for process in processes:
-        process.start()
-    for process in processes:
-        process.join()
-    assert not any(process.exitcode for process in processes)
-
-
 def test_many_remote_readers_of_one_file_share_one_copy(testbed):
     stage_remotely(testbed, "/data/hot/a")
-    byte_count = count_link_bytes(testbed)
-    testbed.run_function("east", read_at_once, "/data/hot/a", READER_COUNT)
-    assert count_link_bytes(testbed) - byte_count < 3 * FILE_SIZE
+    assert count_copies(testbed, "/data/hot/a", READER_COUNT) < 3
 
 
 def test_second_open_fills_the_file_and_a_running_reader_moves_to_the_copy(testbed):
