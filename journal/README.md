@@ -148,6 +148,8 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [task-dispatch](task-dispatch.md) | Handing out tasks |
 | [pilot-start](pilot-start.md) | Where a pilot's start spends its CPU time, and why the target is missed |
 | [pilots](pilots.md) | One connection in place of the job directory; Slurm arrays |
+| [reads-outside-jobs](reads-outside-jobs.md) | Hot remote files, serial opens, one user's scan, and pins |
+| [week-at-600](week-at-600.md) | A wrong model of writes, and what limits the simulated week |
 | [pooled-disks](pooled-disks.md) | Disk time from any site that has the files; why `--site any` missed its rate |
 | [usage-records](usage-records.md) | Accounting for reads and saves |
 | [whole-results-review](whole-results-review.md) | A second reading of the correctness fixes |

@@ -34,3 +34,18 @@ loaded every path, 0.8 s for 250,000, because its quick bound took the whole dat
 Only a job with tasks may be this large, since its window bounds what is staged and planned at once. Still growing with the files: the broker's
 step at submission, and the launch record, which has every path. The next step is to keep file ids there, and to look up a task's paths when it is assigned.
 Not measured: the end of such a job, a failover during it, and `retry --exclude`.
+
+## Planning a million files
+
+The window bounded what was staged, but not what was planned: each round made about 100 passes over all files. In the cluster model, with a dataset of ten times the caches:
+
+| Rounds plan | Broker time in 10 s | Longest tick |
+| --- | --- | --- |
+| All files | 12.1 s | 323 ms |
+| The next 10,000 | 1.3 s | 67 ms |
+
+Such a job also filled the look-ahead of the read plan and of eviction, which hid all later jobs. With the whole testbed on one core, `large_job` failed before the change because
+the broker answered nothing for 30 s. After it, the submission took 3.8 s and the slowest other request 2.6 s, with 350 MB in the broker and 738 MB in the agent.
+
+Two first versions stalled a job whose dataset was ten times the cache. One kept protecting the files of finished tasks. In the other, a new leader selected tasks without those whose recalls were under way.
+The agent's launch record still has every path.

@@ -69,9 +69,9 @@ Simulated `one-machine`, as the change of the mean makespan. Each row compares a
 The first row looked like a loss of 5%, but the standard error of each row is 6 to 10 s, and the mean of all is +1.5 s. `separate-machines` took
 1,270 and 1,248 s against 1,416 and 1,231 s.
 
-## What limits the week now
+## What limited the week
 
-Seed 101 with `--step-factor 3`, one run each. The first and the last row are the beginnings of weeks that were stopped; the last has an earlier stage of this work.
+These runs had a [wrong model of writes](week-at-600.md). Seed 101 with `--step-factor 3`, one run each. The first and the last row are the beginnings of weeks that were stopped; the last has an earlier stage of this work.
 
 | Scheduler | Jobs a day | Days | Turnarounds over 3 h | p95 |
 | --- | --- | --- | --- | --- |
