@@ -32,4 +32,6 @@ With five hosts and 8+2 stripes, a lost disk's cells can move only to its three 
 the disks that vector scans waited for. `scan_rate` now follows the busiest disk of those layouts until their files are gone: 10.5 instead of 13.3 disks' rate.
 It limits only which scans run together, not one job's rate or sources.
 
-The simulated makespan of seeds 1 to 10 went from 331 to 334 s, which is within the noise. **The simulator has no waits, and no real run has shown the gain yet.**
+The simulated makespan of seeds 1 to 10 went from 331 to 334 s, which is within the noise. **The simulator has no waits, and no real run has shown the gain.**
+Seed 1 on 14 cores of a busy machine kept 18 jobs on rate, as before. Its job 23 needs 1.9 GB/s by itself, which exceeds the new capacity, and still waited 23%.
+Only evening out those files helps such a job, for instance by restriping them.
