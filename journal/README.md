@@ -123,6 +123,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [source-decoding](source-decoding.md) | Reconstruction at the source site |
 | [separate-machines](separate-machines.md) | Runs on separate machines |
 | [simulator](simulator.md) | The cluster simulator |
+| [slow-is-failed](slow-is-failed.md) | Leaving slow disks, paths and brokers, and the rate of repairs |
 | [small-files](small-files.md) | The block size of small files |
 | [inline-commits](inline-commits.md) | Small outputs cost one commit, and a disk syncs once for many |
 | [small-outputs](small-outputs.md) | Round trips of a small output |

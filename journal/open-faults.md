@@ -58,6 +58,8 @@ None has a test yet.
 
 Models found these by reading, or saw them once. None has been tried.
 
+- A starved worker of `reserve()` got its error 4.2 s after the window, although the broker had its notice after 1 s. Its agent's disk was stalled, its link slow, and the
+  cores were saturated (`tests.history --slow-parts --faults slow-disk stalled-disk degrade kill --duration 100 --fault-interval 4 --seed 5`).
 - One read of a replaced output never ended, after disks at both of its sites were lost 16 s apart.
 - A rename of a file that another mount has open for appending once left the target incomplete, and recreated an empty source.
 - After the restore of a backup without the [log archive](log-archive.md), the retry of a job that completed since can repeat an append.
