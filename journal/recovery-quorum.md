@@ -41,6 +41,10 @@ copy, and one waited for every dead server.
 it as the leader again, so its next heartbeat succeeded, and it went on from its old state without any check. The test had left the leader to chance, and now runs with both.
 After a lapse of its lease, a broker now repeats the check of a term's start before it answers.
 
+That test still failed in about one run of four under load. The old leader's delta in flight committed before its check, and made the reverted agent a witness. That agent
+also asked every site's block servers but its own. Only the first delta of a term now makes a witness, and a survey includes the asker's site. While agents stayed unconfirmed
+for longer, a marker of their previous process confirmed a rolled-back disk. A write without confirmation now removes it.
+
 ## The history checker
 
 A restore into a working cluster now excuses nothing. After a loss of control state, only the erasure excuses outages, for 20 s like any fault. A job may fail as `restored`
@@ -51,5 +55,5 @@ three losses of all control state, 12,554 reads, 2,077 acknowledged writes and 9
 
 | Reports | Cause |
 | --- | --- |
-| 3 `unwritten_output`, 2 `not_collected` | One writer on the mount was killed at its timeout, before any loss. Its whole content was saved as an incomplete output, which the checker does not expect. |
+| 3 `unwritten_output`, 2 `not_collected` | One writer on the mount was killed at its timeout, before any loss. Its content was saved as an incomplete output: a bug of the mount, since fixed. |
 | 1 `unexpected_reserve_error` | A replay failed a reservation that was still waiting, so `reserve()` raised `JobRefusedError`. That is documented, and the checker has no rule for it. |

@@ -15,7 +15,7 @@ from costage.store.etcd import EtcdClient, build_put
 from costage.store.follower import StateFollower
 from costage.store.log import CHALLENGER_KEY, Leader
 from costage.store.log_writer import TAKEOVER_TIMEOUT
-from costage.store.peers import STATUS_TIMEOUT, collect_latest_statuses
+from costage.store.peers import STATUS_TIMEOUT
 from costage.store.slow_members import CHECK_INTERVAL, list_slow_members, move_leader
 from costage.store.witnesses import PeerSurvey, evaluate_statuses
 
@@ -103,14 +103,12 @@ class Election:
     async def find_latest_positions(self) -> tuple[ProcessConfig | None, PeerSurvey]:
         """Return the latest peer if it is ahead, and what the peers know of lost deltas."""
         # The quorum may have formed, with a reverted member, since the latest polls of `monitor_peer`.
-        statuses = await collect_latest_statuses(
-            self._config, self._broker, self._follower.peers, self._follower.is_witness
-        )
+        statuses = await self._follower.collect_latest_statuses()
         latest_peer, latest_position = None, self._follower.logged.position
         for peer, status in (self._peer_statuses | statuses).items():
             if status and latest_position.precedes(status.position):
                 latest_peer, latest_position = peer, status.position
-        return latest_peer, evaluate_statuses(self._config, self._broker, self._follower.is_witness, statuses)
+        return latest_peer, evaluate_statuses(self._config, statuses)
 
     def record_epoch(self, epoch: int) -> None:
         self._highest_epoch = max(self._highest_epoch, epoch)

@@ -47,6 +47,7 @@ class BrokerService:
         self._indexes = self._build_indexes()
         self._leader_clock = LeaderClock(follower.state)
         follower.listeners.append(self._leader_clock.record_state_time)
+        follower.is_leading = lambda: self.get_revision() is not None
 
     def _build_indexes(self) -> StateIndexes:
         return StateIndexes(self._config, self._follower.state, self._follower.namespace, self._follower.state.time)

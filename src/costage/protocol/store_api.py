@@ -42,6 +42,8 @@ class PeerStatus(msgspec.Struct, frozen=True):
     """The peer's clock."""
     impairments: tuple[str, ...] = ()
     """Why this broker leaves the leadership to others."""
+    is_leading: bool = False
+    """This broker has a lease, and has excluded a loss of deltas since that last lapsed."""
 
 
 class GetPeerStatus(Request[PeerStatus], frozen=True):

@@ -126,6 +126,8 @@ class DiskLog:
                 _logger.warning("after a restart, %s will count as old: %s", self._path, error)
                 remove_marker(self._path.parent)
                 self._is_confirmed = False
+        else:  # The disk would overtake an earlier process's marker, and then pass for current.
+            remove_marker(self._path.parent)
 
     def _write_pages(self, checkpoint: Checkpoint, snapshot: PageSnapshot, is_full: bool) -> None:
         connection = self._open_database()

@@ -100,7 +100,11 @@ class StateFollower:
         self.had_old_disk = True
         """Whether the data directory may have been older, at the start, than the previous process left it."""
         self.is_witness = False
-        """Whether this process has a confirmed disk, has followed a leader, or has compared its state with a quorum."""
+        """Whether this process has a confirmed disk, has seen a term begin, or has compared its state with a quorum."""
+        self._has_surveyed_peers = False
+        self._first_epoch = math.inf
+        """Of etcd's latest delta when this process first read it."""
+        self.is_leading: Callable[[], bool] = lambda: False
         self.recovery_obstacle = ""
         self.impairments: tuple[str, ...] = ()
         self.saved_segment_id = ""
@@ -221,6 +225,9 @@ class StateFollower:
 
     def _record_catch_up(self) -> None:
         """etcd may be as old as this process's disk, so only a witness's state is confirmed by matching it."""
+        # A term begins with a quorum. A later delta may be from a leader whose successor etcd has forgotten.
+        self.is_witness |= self.status.head.epoch > self._first_epoch
+        self.is_witness |= self._has_surveyed_peers and not self.logged.position.precedes(self._peer_position)
         if self.is_witness and not self.is_etcd_behind:
             self.has_caught_up.set()
             self._confirm_state()
@@ -264,15 +271,21 @@ class StateFollower:
 
     async def _survey_peers(self) -> None:
         """Advance `_peer_position` to cover every acknowledged delta, or raise UnavailableError."""
-        statuses = await collect_latest_statuses(self._config, self.process, self.peers, self.is_witness)
-        survey = evaluate_statuses(self._config, self.process, self.is_witness, statuses)
+        survey = evaluate_statuses(self._config, statuses := await self.collect_latest_statuses())
         positions = [self._peer_position, survey.archived_position, *(each.position for each in statuses.values())]
         self._peer_position = find_latest(positions)
         if self.logged.position.sequence:  # Only a leader ends an empty state.
             if not survey.has_witness_quorum:
                 await self._compare_with_archive()
-            self.is_witness |= not self.logged.position.precedes(self._peer_position)
+            self._has_surveyed_peers = True
             self._record_catch_up()
+
+    async def collect_latest_statuses(self) -> dict[ProcessConfig, PeerStatus]:
+        """Include this process, which may be the only one to ask the block servers of its site."""
+        statuses, own_status = await asyncio.gather(
+            collect_latest_statuses(self._config, self.process, self.peers, self.is_witness), self._build_status(True)
+        )
+        return statuses | {self.process: own_status}
 
     async def _compare_with_archive(self) -> None:
         """Raise UnavailableError unless a quorum of the log archive has no delta that the state lacks."""
@@ -358,8 +371,8 @@ class StateFollower:
             await self.load_image(await log.read_image(self.etcd, status, self.segments.ensure_segment))
         if (status.leader, status.heartbeat_revision) != (self.status.leader, self.status.heartbeat_revision):
             self.leader_seen_at = read_at
-        # Only a leader that has excluded a loss of deltas commits one.
-        self.is_witness |= self.status.revision > 0 and self.status.head.precedes(status.head)
+        if self._first_epoch == math.inf:
+            self._first_epoch = status.head.epoch
         self.status, self._confirmed_at = status, read_at
         self.segments.retain_page_segments(status.checkpoint.page_segments.values())
         self._record_catch_up()
@@ -407,7 +420,6 @@ class StateFollower:
             if put.value.startswith(log.LARGE_DELTA_MARKER):
                 raise LogGapError(f"the watch does not cover the parts of {put.key.decode()}")
             self._apply_entry(put.value)
-            self.is_witness = True
         elif put.key in (log.LEADER_KEY, log.HEARTBEAT_KEY):
             self.leader_seen_at = time.monotonic()
         elif put.key == log.CHECKPOINT_KEY:
@@ -420,10 +432,13 @@ class StateFollower:
 
     async def _get_status(self, identity: Identity, request: store_api.GetPeerStatus) -> PeerStatus:
         identity.require_admin()
+        return await self._build_status(request.with_archive)
+
+    async def _build_status(self, with_archive: bool) -> PeerStatus:
         is_stale = self.namespace.get_stale_kinds()  # A year of outputs has 73,000 segments.
         missing_count = len(self.state.segments.keys() - self.catalog.segments.keys()) if is_stale else 0
         is_following = self.is_etcd_reachable or self._follow_task.done()
-        archived_position = await self._find_archived_position() if request.with_archive else Position()
+        archived_position = await self._find_archived_position() if with_archive else Position()
         return PeerStatus(
             self.logged.position,
             is_following,
@@ -433,6 +448,7 @@ class StateFollower:
             self.is_witness,
             time=time.time(),
             impairments=self.impairments,
+            is_leading=self.is_leading(),
         )
 
     async def _find_archived_position(self) -> Position:

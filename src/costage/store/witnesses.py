@@ -19,13 +19,11 @@ class PeerSurvey(NamedTuple):
     """Such sites intersect every majority that has committed a delta. Otherwise all that answer may be old."""
 
 
-def evaluate_statuses(
-    config: ClusterConfig, process: ProcessConfig, is_witness: bool, statuses: Mapping[ProcessConfig, PeerStatus]
-) -> PeerSurvey:
-    """`is_witness` is the status of `process` itself."""
+def evaluate_statuses(config: ClusterConfig, statuses: Mapping[ProcessConfig, PeerStatus]) -> PeerSurvey:
+    """`statuses` include the caller's own. An active broker has every acknowledged delta, so it is a quorum alone."""
     sites = {peer.site for peer in (*config.agents, *config.brokers)}
-    witnesses = [peer for peer, status in statuses.items() if status.is_witness] + [process] * is_witness
-    has_quorum = 2 * len({peer.site for peer in witnesses}) >= len(sites)
+    witness_sites = {peer.site for peer, status in statuses.items() if status.is_witness}
+    has_quorum = 2 * len(witness_sites) >= len(sites) or any(status.is_leading for status in statuses.values())
     return PeerSurvey(find_latest(status.archived_position for status in statuses.values()), has_quorum)
 
 
