@@ -17,4 +17,7 @@ scales are the same at 0f0e256. It was frozen before the scheduler changed, afte
 
 The p95 of 60 jobs is the fourth-slowest job, so one run near the limit can go either way. Report three seeds.
 
+On 32 idle cores, 0f0e256 passes 480 jobs an hour on seed 101: 38 of 40 jobs on rate, and a p95 of 68 s. An XCache run at 360 printed nothing within 640 s and was
+stopped; a reduced one completed. Give such a run a `--timeout`, since the default is 2,400 s.
+
 XRootD's client followed only one redirect for a missing file, so the peer's third drive writes to the first origin.

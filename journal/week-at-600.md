@@ -45,7 +45,12 @@ one order with the last ones. The first days cannot show this, so the comparison
 | First | 10,053 s | 479 | 182 | 308 TB |
 | By age (kept) | **6,749 s** | 88 | 96 | 330 TB |
 
-No other factor was tried. The simulated `steady` workload at 720 jobs an hour is unchanged on four seeds.
+The factors 2 and 1 gave 6,598 and 6,610 s, but recalled 336 and 350 TB, and the drives are the next limit. The simulated `steady` workload at 720 jobs an hour is unchanged on four seeds.
+
+## Where it stands
+
+With the kept changes, 550 jobs a day pass two days of seed 101 (3.8% late or revoked), but not four (6.6% after 93 h). So two days are too short a test. From the
+third day, more jobs at the small sites wait for fills. A broker's failover also forgets when files were last read, so their second replicas leave first again; that effect was not measured.
 
 ## Speed
 
