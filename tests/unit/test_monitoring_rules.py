@@ -76,3 +76,20 @@ def test_agent_that_does_not_follow_etcd_is_a_problem():
     }
     problems = list_problems(Snapshot(None, None, SimpleNamespace(sites=[]), telemetry, {}, {}, {}))
     assert [problem.subject for problem in problems if problem.kind == "agent"] == ["west"]
+
+
+def test_missing_reports_are_one_problem_only_at_the_start_of_a_term(monkeypatch):
+    for name in ("_check_servers", "_check_tape", "_check_sites", "_check_outputs"):
+        monkeypatch.setattr(f"costage.agent.monitoring.problems.{name}", lambda *arguments: ())
+    sites = [SimpleNamespace(name=name, is_reachable=False) for name in ("east", "west")]
+    telemetry = {site.name: SimpleNamespace(is_following=True, host_warnings=[], slow_sites=()) for site in sites}
+
+    def list_subjects(is_new_term):
+        overview, status = SimpleNamespace(is_new_term=is_new_term), SimpleNamespace(sites=sites, slow_disks=())
+        problems = list_problems(
+            Snapshot(None, overview, status, telemetry, {}, {}, {"gateway-east": "refused"}), ["a"]
+        )
+        return [problem.subject for problem in problems if problem.kind != "etcd"]
+
+    assert list_subjects(is_new_term=True) == ["gateway-east", "active"]
+    assert list_subjects(is_new_term=False) == ["east", "west", "gateway-east"]

@@ -71,7 +71,9 @@ def _check_processes(snapshot: Snapshot) -> Iterator[Problem]:
         if not telemetry:
             yield Problem("agent", site, f"the agent of {site} is unreachable")
         elif site in silent_sites:
-            yield Problem("agent", site, f"the agent of {site} runs, but does not reach the active broker")
+            yield Problem(
+                "agent", site, f"the agent of {site} runs, but does not reach the active broker", is_missing_report=True
+            )
         elif snapshot.status and not telemetry.is_following:
             yield Problem("agent", site, f"the agent of {site} does not follow etcd, so it starts no job and no repair")
         for message in telemetry.host_warnings if telemetry else ():
@@ -125,7 +127,7 @@ def _check_tape(overview: Overview, status: ClusterStatus) -> Iterator[Problem]:
             message = f"the maintenance of {name} lasts another {format_duration(round(remaining_time))}"
             yield Problem("maintenance", name, message, Severity.INFO, is_notice=drive.is_reachable)
         elif not drive.is_reachable:
-            yield Problem("tape", name, f"{name} is unavailable")
+            yield Problem("tape", name, f"{name} is unavailable", is_missing_report=True)
         if drive.error:
             yield Problem("tape", name, f"{name} is out of service: {drive.error}")
         if drive.spool_size > _FULL_FRACTION * drive.spool_capacity:
@@ -141,7 +143,9 @@ def _check_tape(overview: Overview, status: ClusterStatus) -> Iterator[Problem]:
 
 def _check_sites(overview: Overview, status: ClusterStatus) -> Iterator[Problem]:
     for name in status.stale_catalog_sites:
-        yield Problem("agent", name, f"{name} may still serve replaced or removed archive files")
+        yield Problem(
+            "agent", name, f"{name} may still serve replaced or removed archive files", is_missing_report=True
+        )
     for site in status.sites:
         if site.compute_error:
             yield Problem("compute", site.name, f"jobs at {site.name}: {site.compute_error}")
@@ -170,9 +174,19 @@ def _check_outputs(status: ClusterStatus) -> Iterator[Problem]:
     for site in status.sites:
         servers = (each for each in status.servers if each.site == site.name and each.name in status.unverified_servers)
         if names := ", ".join(server.name for server in servers if server.name not in status.maintenance_times):
-            yield Problem("redundancy", f"{site.name} disks", f"no agent has verified the present disks of {names}")
+            yield Problem(
+                "redundancy",
+                f"{site.name} disks",
+                f"no agent has verified the present disks of {names}",
+                is_missing_report=True,
+            )
     if status.has_unexamined_outputs:
-        yield Problem("redundancy", "scan", "the broker has yet to check that every output is at two sites")
+        yield Problem(
+            "redundancy",
+            "scan",
+            "the broker has yet to check that every output is at two sites",
+            is_missing_report=True,
+        )
     if count := status.under_replicated_output_count:
         yield Problem("redundancy", "outputs", f"{format_count(count, 'output')} at fewer than two sites")
     if count := sum(output.failure_margin < 0 for output in status.endangered_outputs):
@@ -198,4 +212,9 @@ def list_problems(snapshot: Snapshot, server_names: Collection[str] = ()) -> lis
         problems += _check_servers(snapshot, status, configured_names)
         problems += [Problem("slow", name, describe_slow_disk(name)) for name in status.slow_disks]
         problems += [*_check_tape(overview, status), *_check_sites(overview, status), *_check_outputs(status)]
+        if overview.is_new_term and any(problem.is_missing_report for problem in problems):
+            problems = [problem for problem in problems if not problem.is_missing_report]
+            problems.append(
+                Problem("broker", "active", "a broker has just become active, and awaits its first reports")
+            )
     return sorted(problems, key=lambda problem: list(Severity).index(problem.severity))
