@@ -51,6 +51,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [fills-and-space](fills-and-space.md) | Slow fills and a full cache |
 | [first-use](first-use.md) | First use |
 | [fsspec](fsspec.md) | Keeping the promises through fsspec |
+| [full-cache-stalls](full-cache-stalls.md) | Stalls of a full cache, and the repeated recalls |
 | [full-rate-release](full-rate-release.md) | The release at full rate, and each stage's roofline |
 | [full-rate-workload](full-rate-workload.md) | The full-rate workload |
 | [full-rate-xcache](full-rate-xcache.md) | XCache at full rate |

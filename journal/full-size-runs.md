@@ -150,8 +150,60 @@ No worker starves there, so no job needs a second attempt for that. Add starved 
 
 ## The main benchmark again
 
-The questions, for one run of seed 733 on the same 71 hosts:
+The questions, for one run of seed 733 on the same number of hosts:
 
-1. Do all 20 jobs end, now that space follows the read plan and a starved share runs again at once?
+1. Do all 20 jobs end, after the [changes for a full cache](full-cache-stalls.md)?
 2. The simulation with starved tasks and slow saves takes 1,060 to 1,240 s. What does it still lack?
 3. Are scans on rate on separate machines, now that block servers stay within their memory?
+
+**At a907280d it reached 27.9% of its bound, against a target of 45%. All 20 jobs completed, 16 of them on rate, in 1,549 s.** No task starved, no process died,
+and no recall was repeated within its window. It is one run, on other hosts, which lost 1 to 7% of their time to the hypervisor on average. The link was congested at the workload's times.
+
+| | f5bdd25e | a907280d |
+| --- | --- | --- |
+| Makespan; least: the tape time of the distinct bytes, with one mount a cartridge | Over 1,400; 517 s | 1,549; 517 s |
+| Least for a system that stages a job before it starts | 717 s | 717 s |
+| Jobs completed; on rate; scans on rate, of 10 | 14; 3; 0 | 20; 16; 6 |
+| On-rate goodput, of 3,128 MB/s | 179 | 872 |
+| GB from tape; distinct; mounts | 438; 341; 27 | 481; 398; 39 |
+
+| Phase, s | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Recall: a file is read, from the start (192) | 453 | 1,361 | 1,422 |
+| Fill: a job without tasks is staged, from the start (10) | 709 | 1,265 | 1,376 |
+| Launch: a worker starts, from its job's launch (390) | 0.9 | 1.4 | 1.7 |
+| Read: a worker or task ends, from the start (847) | 751 | 1,317 | 1,547 |
+| Save: a job ends, from its last read (20) | 2.6 | **75** | **147** |
+| A job ends, from the start (20) | 1,131 | 1,466 | 1,549 |
+
+| Request, ms | First of a worker | Sequential API | Sequential mount | Scan API | Scan mount | Status |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median | 70 | 0.1 | 0.1 | 60 | 2.5 | 38 |
+| Slowest 1% | 710 | 0.7 | 1.9 | 370 | 140 | 132 |
+
+| Machines | Busy or waiting |
+| --- | --- |
+| The mean drive, in the whole run | 601 s streaming, **623 s waiting for cache space**, 140 s of mounts and seeks, 127 s after the last read, 34 s without an order, 22 s failed |
+| Disks, in the whole run | East 28% busy at 165 MB/s, west 23%, archive 12%. They wrote 1,076 GB. |
+| Slots, in the whole run | East 29% processing, under 1% waiting for data, 71% empty. West 13% processing. |
+| CPUs, until 90% of the jobs had ended | Movers 22%, sending 210 MB/s each; servers 14 to 19%; compute 11 to 17%; the broker 0.17 cores |
+| Jobs until then, by `reason_code` | `cache` 6,200 s, `staging` 3,600 s, `tape` 3,300 s, `recall_window` 1,200 s, `slots` 1,400 s; running without a reason 1,200 s |
+
+**The machines mostly waited, for cache space at east.** The last jobs were last because their files were read last, at 1,320 to 1,422 s. The tail after 90% is 83 s:
+the last job ran its last tasks nearly alone. Jobs 0 and 10 (remote API scans, 6 and 9%) and 6 and 16 (mounted scans, 11 and 24%) missed their rate.
+
+### What stands in the way
+
+These causes are read from the jobs' statuses and the metrics.
+
+1. **Outputs and a dataset of 114 GB compete for east.** The archive had reached its limit for outputs, so every save needed east. From 245 to 335 s, saves waited for the pins of two
+   admitted jobs, which waited for the slots of the saving workers, until the timeout queued both again. No reader moved, probably because the links were booked. Since then each file is
+   tried by itself, and a job that has not started ignores other jobs' readers. That has not run at full size.
+2. **A save evicts the next job's file.** Twice, at about 350 and 620 s, a save took one file of a job that had all of them, since east held nothing else and the other sites had no unneeded file.
+   The first time that cost 70 s. The second time job 3 lost its rank and 30 GB more, and started 310 s later. These delays and the first one add up to the gap to the simulation.
+   The remedy to try: space that is freed for a save stays reserved until its next request, and a later job's file at another site goes first.
+3. **Six jobs without tasks each need nearly all of east's cache, and run one after another**, for about 75 s each, while the drives wait. The simulation has that too, and with all jobs on rate
+   45% needs 1,149 s.
+
+Before readers could move, 5 of 35 simulated runs had a save of over 50 s. But a simulated worker holds no slot while it saves, so the first deadlock cannot occur there. The metric `spool_bytes` showed empty spools in this run, because it
+omitted files that had never had a replica. That is fixed.

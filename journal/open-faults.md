@@ -93,8 +93,8 @@ around a failed server may fetch 15 MiB instead of 8.
 - A lost host costs a remote vector scan [1.1 s](source-decoding.md#results).
 - 500 concurrent downloads are slower than before their memory was bounded, and each close of an output on the mount scans all of its
   writer's descriptors; see [large inputs](large-inputs.md).
-- At full size, [six of 20 jobs had not ended after 1,400 s](full-size-runs.md#the-main-benchmark): cache space is kept for jobs that cannot run while the drives idle,
-  a further attempt of a job without tasks books its whole dataset, and no scan is on rate.
+- At full size, [saves and the next job compete for a full site](full-size-runs.md#what-stands-in-the-way): a save evicts that job's files, and space that was freed for it can be taken again.
+- A search under `/outputs` for a dataset runs on the broker's loop, for up to 300,000 names.
 - The release and XCache were measured at full rate before [the links carried their rate](separate-machines.md#the-link-forwarder). Repeat both.
 - The scheduler has about 7,000 lines, and must have fewer than the release's 5,858. `protocol/` lacks the design's packages.
 

@@ -30,7 +30,7 @@ class OverviewBuilder:
     ) -> None:
         self.mover_reports: dict[str, MoverReport] = {}
         self._context = context = indexes.context
-        self._index = indexes.replicas
+        self._index, self._tape = indexes.replicas, indexes.tape
         self._inputs = indexes.inputs
         self._find_needed_files = find_needed_files
         self._repairer = repairer
@@ -130,7 +130,7 @@ class OverviewBuilder:
         for mover in self._context.config.movers:
             is_reachable = self._context.is_mover_reachable(now, mover.name)
             report = self.mover_reports[mover.name] if is_reachable else MoverReport(mover.name)
-            spool_size = sum(int(self._index.sizes[each]) for each in report.spooled_file_ids if each in recalls)
+            spool_size = self._tape.sum_file_sizes(report.spooled_file_ids)
             fields = mover.name, is_reachable, report.drive_error, report.mounted_cartridge, recall_counts[mover.name]
             drives.append(DriveOverview(*fields, len(report.deferral_messages), spool_size, mover.spool_capacity))
         return drives

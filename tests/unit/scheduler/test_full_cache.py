@@ -11,6 +11,7 @@ from costage.model.records import Replica, ReplicaState
 from costage.mover.scheduler import DriveScheduler
 from costage.protocol.admin_api import SetJobPriority
 from costage.protocol.job_api import CancelJob
+from costage.protocol.monitoring_api import GetOverview
 from costage.testbed.topology import Link, LinkConditions, Server, Site, Tape
 
 ONE_CACHE_SITES = (Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, (Server(count=5, capacity=10**9),)))
@@ -143,6 +144,11 @@ def test_buffered_files_reach_their_jobs_without_a_second_read(buffering_model, 
         buffering_model.restart_broker(1)
     assert run_jobs(buffering_model, [1, 2, 3], max_idle_time=2) < 2
     assert buffering_model.summarize_tape().amplification == 1
+
+
+def test_overview_counts_buffered_files_that_never_had_a_replica(buffering_model):
+    [drive] = buffering_model.call(GetOverview()).drives
+    assert drive.spool_size == len(buffering_model.state.recalls) * 50e6
 
 
 def test_buffered_files_of_a_cancelled_job_leave_the_spool_and_keep_their_recall_window(buffering_model):

@@ -170,6 +170,10 @@ class TapeQueue:
                 queue.file_counts[recall.mover] += 1
         return sorted(self._queues.values(), key=lambda queue: (queue.requested_at, -len(queue.files)))
 
+    def sum_file_sizes(self, file_ids: Iterable[int]) -> int:
+        """Return the size of those of the files that are under recall."""
+        return sum(self._queues_by_file[key].files[key].size for key in file_ids if key in self._queues_by_file)
+
     def list_deferred_files(self) -> list[int]:
         return [file_id for file_ids in self.deferred_ids.values() for file_id in file_ids]
 
