@@ -50,12 +50,14 @@ The agent builds a listing in slices of 272 files, with ten iterations of its lo
 The round trips are the time that links of 130 ms add, so a change of the machine's speed shows in them: 0.1 is 10 ms a file. The second run also has the ancestors from open
 listings, the shorter search for directory locks, and one listing for a glob. A traced `cp -r` wrote 7.7 files a second at the broker's site, and 5.9 and 6.1 at the others.
 
+One run on the idle machine gave 0.013 and 0.041 round trips, 3.85 s, saves 1.05, 1.17 and **1.22** times slower, and **6.1** files a second.
+
 ## Evidence
 
 - `tests/simulation/test_read_leases.py`: crashes, pauses, partitions, lagging watches, late and repeated messages, resignations and losses of control state, with clock rates that differ by 1.6%.
   300 seeds gave no stale lookup. Seven mutations each give one.
 - `tests.history.defects --promises read-leases`: with replies that do not wait, the checker reports 6 stale outputs; without the defect, none.
-- A history of 120 s with 33 faults of all kinds (seed 61) had no violation in 762 acknowledged writes.
+- Three histories (seeds 61 to 63; 62 with drains, a loss of control state and low thresholds) had no violation in 77 faults and 2,410 acknowledged writes.
 
 ## Wrong guesses
 
@@ -70,4 +72,5 @@ The holders' confirmations arrived before the archive's. So 8 files a second nee
 to the writer's agent to await the copy at its site. That changes what an acknowledgement rests on, and was not built.
 
 Of the broker's 6.7 ms for a task with three outputs, at 28 tasks a second on three cores, the handler takes 21%, the scheduler's ticks 13%, and requests to etcd and the archive about 25%.
-The last two are paid for each delta, not for each task. No function stands out.
+The last two are paid for each delta, not for each task. No function stands out. I expected more workers to share each delta, but 48 on the idle machine
+ran only 33 tasks a second, at 6.6 ms. What limits that rate is unknown; [earlier runs](inline-commits.md) had 27 to 38.
