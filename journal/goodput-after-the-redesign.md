@@ -97,6 +97,31 @@ compute sites, for exceeding their hosts' memory cgroups. The report did not sho
 
 We suspected the decoder's 24 MiB and a copy's 48 MiB, wrongly. The cause was [each thread's malloc arena](server-memory.md), and is fixed.
 
+An alternating run with the seeds 104 to 106 had shown the loss before its cause was known. ffe43202 gave 27.4, 53.1 and 42.1%, and 65c39fcb 21.3, 45.1 and 29.7%,
+with 2 revoked jobs and 6 repeated recalls. Only seed 105 had little steal on both sides. Three servers on three hosts were killed within 30 s in the kept logs, which loses files.
+
+## With the memory bounded
+
+bc1a7829 on 32 idle cores, one run a seed. Every job completed, no service exited, and no recall was repeated.
+
+| Seed | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Of the bound; jobs on rate | 28.1%; 18 | 38.8%; 21 | 40.0%; 19 |
+| Makespan; limit, s | 419; 183 | 368; 184 | 328; 176 |
+| A file is read: half, 90%, last, s | 163, 264, 310 | 152, 248, 272 | 152, 241, 295 |
+| A job starts | 82, 333, 387 | 86, 326, 337 | 88, 263, 296 |
+| A job ends | 190, 366, 419 | 265, 366, 368 | 162, 293, 328 |
+| A save takes | 2.0, 3.1, 3.3 | 1.7, 4.0, 9.2 | 2.1, 3.8, 7.1 |
+| Drive: streaming; mounts and seeks | 153; 97 | 149; 105 | 158; 103 |
+| Lost inside files; no cache space; after the last read | 18; 25; 109 | 0; 0; 95 | 0; 10; 33 |
+| Slots at east: processing, waiting for data, empty, % | 34, 1, 65 | 45, 1, 54 | 40, 1, 59 |
+| Of a slot's seconds, waiting for staging at east and west | 97, 42 | 86, 70 | 58, 70 |
+| GB written; on links | 181; 156 | 152; 182 | 168; 167 |
+| CPU-s of the block servers; steal | 1,289; 201 | 1,295; 60 | 1,038; 9 |
+
+That is back at the level of 220be8ef, and no better. Of the 20 jobs that missed their rate, 18 are scans, and most of those missed it while a disk was over 80% busy.
+The last jobs are last because their files are staged after the drive has finished.
+
 ## Two ways in which the benchmark flattered
 
 - A completed job's logs have only the runs that count, so a job whose starved task ran again could be on rate. Seeds 1 and 3 of the last row had such a task,

@@ -40,3 +40,11 @@ uses a recalled file takes its miss. The first browser test saw no slow disk, ri
 
 The write path's own TLS context, added at the same time, kept a copy of the authorities, so a worker's saves hung after `activate`.
 Each change passed alone; only the rotation test on the merged code showed it.
+
+## Finding a job
+
+The page showed the next ten jobs and no ended ones, so a physicist with 30 jobs could not find one. It now pages each list, searches, and has a page for each job.
+The search is exact, because a substring would scan every archived job on the broker's loop; each exact field has an index. The job's page uses the request of
+`costage status` with the viewer's token, so it shows nobody more than that command does.
+
+A new broker has no service's report for its first 3 s, which showed as ten problems. They are now one. Hiding them was rejected: `admin status` would then be clean before the broker knows.

@@ -41,3 +41,20 @@ We switched off `WriteSmallOutput` alone. Three alternating runs on a busy 8-cor
 | A job saves one small result for each file (`benchmarks.tasks --file-count 200 --files-per-task 1 --round-trip 30ms`), ms a file | 53, 56, 57 | 89, 91, 59 |
 
 It stays: the medians are 62% and 37% lower. The goodput benchmarks were not run without it.
+
+## Cost of the 0.3.0 fixes
+
+Release 0.2.0 (ed2c651) and commit c17953c ran alternately on A, three times each: `control.small_output`, and `goodput` with faults and seed 101.
+With the fixes, a small save reserved its space; [Saves](../docs/performance.md#saves) has its present cost. The main benchmark shows no clear change.
+
+| Quantity | Target | 0.2.0 | With the fixes |
+| --- | --- | --- | --- |
+| Round trips to save 100 kB | 4 | 2.5 to 3.6 | **9.9 to 13.5** |
+| Round trips to save 1 MB | 4 | 2.8 to **4.2** | **16.9 to 19.3** |
+| Goodput, of the bound | 80% | **32.3, 35.9, 38.8%** | **34.8, 34.0, 35.4%** |
+| Jobs on-rate | 95% | **73, 73, 73%** | **69, 65, 73%** |
+| Jobs revoked | 0 | 0, 0, 0 | 0, 0, 0 |
+| Jobs an hour | | 245, 263, 289 | 279, 290, 261 |
+
+Round trips are the range of the three sites' medians. The host was slightly contended in the second run of 0.2.0 and the first
+with the fixes: the virtual CPUs waited 32 and 33 s for it, about 1% of their CPU time, against 6 to 15 s in the other runs.
