@@ -20,4 +20,7 @@ The p95 of 60 jobs is the fourth-slowest job, so one run near the limit can go e
 On 32 idle cores, 0f0e256 passes 480 jobs an hour on seed 101: 38 of 40 jobs on rate, and a p95 of 68 s. An XCache run at 360 printed nothing within 640 s and was
 stopped; a reduced one completed. Give such a run a `--timeout`, since the default is 2,400 s.
 
+The only run with pooled disks, at 660 jobs an hour, failed: 19 of 55 jobs were on rate, and 10 were unfinished after 420 s. It is inconclusive, because the hypervisor took
+5,577 CPU seconds from it, against 97 from the baseline. If a repetition fails too, start with its 28 jobs that read remotely, and the 121 s for which the drives waited for cache space.
+
 XRootD's client followed only one redirect for a missing file, so the peer's third drive writes to the first origin.
