@@ -37,7 +37,7 @@ numbers = st.sampled_from([0, 1, 2, -1, 2**21, 2**31 - 1, -(2**31)])
 offsets = numbers | st.sampled_from([2**63 - 1, -(2**63)])
 fragments = st.sampled_from(
     [b"/", b"/%/", b"a", b"..", b"?", b"&", b" ", b"\n", b"\0", b"%ff", b"%00", b"\xff", b"ztn\0\0T", b"9" * 5000]
-) | st.sampled_from([b"costage.version=", b"cks.type=", b"tpc.key=1"])
+) | st.sampled_from([b"costage.version=", b"cks.type=", b"tpc.key=1", b"oss.asize="])
 payloads = st.lists(fragments | st.builds(VECTOR_ELEMENT.pack, st.integers(0, 2), numbers, offsets), max_size=6)
 parameters = st.binary(max_size=16) | st.builds(struct.pack, st.just(">Iqi"), st.integers(0, 2), offsets, numbers)
 messages = st.builds(encode_request, st.integers(2999, 3033), parameters, payloads.map(b"".join))
@@ -197,6 +197,18 @@ async def test_failed_write_saves_nothing_although_the_client_closes(connect):
     writer.write(encode_request(Code.CLOSE, handle))
     assert await receive_statuses(reader, 4) == [Status.OK] + [Status.ERROR] * 3
     assert (caller.output.saved_content, caller.marked_paths) == (None, {"/outputs/demo/a"})
+
+
+@pytest.mark.parametrize(("size", "is_saved"), [(b"4", False), (b"3", True), (b"2", True), (b"1g", True)])
+async def test_close_before_the_announced_size_saves_nothing(connect, size, is_saved):
+    """xrdcp also closes its destination after its source has failed."""
+    caller, handle = FakeCaller(), struct.pack(">I", 1)
+    reader, writer = await connect(caller, encode_request(Code.OPEN, b"\0\0\0\2", b"/outputs/demo/a?oss.asize=" + size))
+    assert await receive_statuses(reader, 2) == [Status.OK] * 2
+    writer.writelines([encode_request(Code.WRITE, handle + bytes(8), b"abc"), encode_request(Code.CLOSE, handle)])
+    assert await receive_statuses(reader, 2) == [Status.OK, Status.OK if is_saved else Status.ERROR]
+    expected = (b"abc", set()) if is_saved else (None, {"/outputs/demo/a"})
+    assert (caller.output.saved_content, caller.marked_paths) == expected
 
 
 async def test_stall_within_a_reply_sends_keepalives_and_consecutive_reads_stay_in_order(connect, monkeypatch):

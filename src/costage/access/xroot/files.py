@@ -51,6 +51,7 @@ class OpenFiles:
         self._handles = itertools.count(1)
         self._inputs: dict[int, InputFile] = {}
         self._outputs: dict[int, OutputFile] = {}
+        self._announced_sizes: dict[int, int] = {}
         self._write_errors: dict[int, Exception] = {}
 
     def is_output(self, handle: int) -> bool:
@@ -163,6 +164,7 @@ class OpenFiles:
             raise errors.QuotaExceededError(f"{request.path}: the connection has {MAX_FILE_COUNT} open files")
         if request.mode != "rb":
             handle = self._open_output(request.path, request.mode)
+            self._announced_sizes[handle] = request.announced_size
         elif request.content_id is None and is_output_path(request.path) and self._follows_urls:
             return self._redirect_to_version(request.path)
         else:
@@ -219,8 +221,13 @@ class OpenFiles:
         if input_file := self._inputs.pop(handle, None):
             return input_file.close()
         try:
-            (file := self._get_output(handle)).close()
+            file, announced_size = self._get_output(handle), self._announced_sizes.get(handle, 0)
+            # xrdcp also closes its destination after its source has failed.
+            if (size := self._get_size(handle)) < announced_size:
+                raise errors.UsageError(f"{file.name}: not saved: it has {size} bytes, but oss.asize={announced_size}")
+            file.close()
         finally:
+            self._announced_sizes.pop(handle, None)
             self._write_errors.pop(handle, None)
             if output_file := self._outputs.pop(handle, None):
                 output_file.abort()

@@ -1,6 +1,7 @@
 """Converts a client's bytes into requests. It has no I/O, and holds at most one request or piece of a write."""
 
 import enum
+import re
 import struct
 from collections.abc import Callable
 from urllib.parse import parse_qs
@@ -23,6 +24,7 @@ MAX_PREPARE_SIZE = 1 << 20
 WRITE_PIECE_SIZE = 1 << 20
 MAX_OFFSET = (1 << 63) - 1
 VERSION_PARAMETER = "costage.version"
+_NUMBER = re.compile(r"[0-9]{1,20}")
 
 
 class Code(enum.IntEnum):
@@ -114,6 +116,8 @@ class Open(PathRequest, frozen=True):
     """As in `Client.open`."""
     returns_status: bool
     content_id: int | None
+    announced_size: int
+    """The size of a copy's source, or 0 if it is unknown."""
 
 
 class Stat(PathRequest, frozen=True):
@@ -217,11 +221,13 @@ def _parse_open(parameters: bytes, payload: bytes) -> Request:
     modes = (0x8, "x+b"), (0x2, "w+b"), (0x200, "a+b"), (0x8020, "r+b")
     mode = next((mode for mask, mode in modes if options & mask), "rb")
     version = _get_parameter(payload, VERSION_PARAMETER)
-    if version and not (version.isascii() and version.isdecimal() and len(version) <= 20):
+    if version and not _NUMBER.fullmatch(version):
         raise UsageError(f"invalid {VERSION_PARAMETER}: expected a number")
     if _get_parameter(payload, "tpc.key"):
         raise UnsupportedError("third-party copies need HTTPS")
-    return Open(_decode_path(payload), mode, bool(options & 0x400), int(version) if version else None)
+    size = _get_parameter(payload, "oss.asize")
+    announced_size = int(size) if _NUMBER.fullmatch(size) else 0
+    return Open(_decode_path(payload), mode, bool(options & 0x400), int(version) if version else None, announced_size)
 
 
 def _parse_read(parameters: bytes, payload: bytes) -> Request:
