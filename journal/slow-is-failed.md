@@ -80,7 +80,8 @@ One-way partitions, reboots, a destroyed site and the clocks of agents and mover
 | Only the server of block 0 is asked for the output's record | 104 | 33% |
 
 The readers waited 0.4%. Outputs of 20 MB are repaired at 140 MB/s, with the disks 25 and 45% busy. The cores were 86 to 99% busy in all these runs, so
-**the limit of the disks was not reached**. Their busy time puts it near 300 small outputs a second. The next step is to send a small output's pieces in one request.
+**the limit of the disks was not reached**. On the idle 32-core machine, one run of 6,000 outputs beside four readers reached 213 a second. The readers waited 0.1%, and the
+busiest disk was 61% busy, which puts the limit near 350. What bounds that run was not traced; the 16 copies for each server are a candidate.
 
 ## What failed
 
