@@ -1,6 +1,7 @@
 """What reads outside jobs cost the links and the drives."""
 
 import json
+import sys
 import time
 
 import fsspec
@@ -45,10 +46,17 @@ def test_second_open_fills_the_file_and_a_running_reader_moves_to_the_copy(testb
     testbed.run_function("east", read_until_local, "/data/hot/b")
 
 
-def test_remote_readers_do_not_need_the_fill(testbed):
+def test_remote_readers_neither_need_the_fill_nor_print_their_wait(testbed):
     stage_remotely(testbed, "/data/hot/c")
     for server in testbed.list_processes("blockserver", "east"):
         testbed.faults.pause_process(server.name)
+    script = """
+import os, sys, costage
+pid = os.fork()
+assert len(costage.open("/data/hot/c").read()) == int(sys.argv[1])
+assert not pid or os.wait()[1] == 0
+"""
+    assert testbed.run_command("east", [sys.executable, "-c", script, str(FILE_SIZE)], check=True).stderr == ""
     testbed.run_function("east", read_at_once, "/data/hot/c", 3)
 
 

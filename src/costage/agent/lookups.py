@@ -259,8 +259,9 @@ class LookupService:
                 raise UnavailableError(f"{file.path} was replaced during its lookup")
         locations = self._build_locations(identity, files, request.site, estimates, request.known_layout_digests)
         if fill_wait:
-            located, reason = locations.files[0], f"a copy to {request.site}, where several readers have opened it"
-            locations.files[0] = replace(located, location=replace(located.location, replicas=()), wait_reason=reason)
+            # A `wait_reason` would tell the user that a readable file is unavailable.
+            located = locations.files[0]
+            locations.files[0] = replace(located, location=replace(located.location, replicas=()))
         return locations
 
     async def _handle_open(self, identity: Identity, file: FileInfo, request: LocateFiles) -> float:
