@@ -11,7 +11,8 @@ A production had no common directory, and nothing removed old outputs. Neither c
 | The first with outputs has the name; a record marks a group's | Chosen. The other is refused, and the record goes with the last file. |
 
 A file counts against its writer's quota. A quota for the group would need a second owner in every upload, reservation and salvage.
-The first version asked the catalog whether the directory had files, once for each group of each request. The count of a user's outputs is in memory.
+The first version asked the catalog whether the directory had files, once for each group of each request. The count of a user's outputs is in memory,
+but alone it gave a group the files that an administrator had saved for a user. So the catalog is asked again, for groups without a record.
 
 ## Notices
 

@@ -81,6 +81,21 @@ def test_group_gets_nothing_of_a_user_with_its_name(cluster, evidence):
         save_output(cluster, ADA, "/outputs/higgs/other")
 
 
+def test_group_gets_no_output_that_an_administrator_has_saved_for_a_user_with_its_name(cluster):
+    save_output(cluster, Identity("admin", is_admin=True), PATH)
+    assert can_read(cluster, Identity("higgs"), PATH) and not can_read(cluster, ADA, PATH)
+    with pytest.raises(AccessDeniedError):
+        cluster.send_request(RemoveOutput(PATH), ADA)
+
+
+def test_slow_first_upload_claims_its_groups_directory(cluster):
+    spec = UploadSpec("slow", PATH, 1000, True, "east")
+    replicas = cluster.send_request(ReserveUpload(spec), ADA).replicas
+    cluster.advance_time(15)
+    cluster.send_request(CommitUpload(spec, CHECKSUM, True, replicas), ADA)
+    assert can_read(cluster, BOB, PATH)
+
+
 def test_user_with_a_groups_name_is_refused_while_the_group_has_outputs(cluster):
     save_output(cluster, ADA, PATH)
     cluster.advance_time(15)

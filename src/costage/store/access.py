@@ -24,4 +24,7 @@ def add_granted_paths(namespace: Namespace, state: ClusterState, identity: Ident
 
 
 def _is_open_to_group(namespace: Namespace, state: ClusterState, directory: str) -> bool:
-    return directory in state.group_directories or not namespace.count_outputs(posixpath.basename(directory))
+    """A user's directory may also have outputs that an administrator owns."""
+    if directory in state.group_directories:
+        return True
+    return not (namespace.count_outputs(posixpath.basename(directory)) or namespace.is_directory(directory))
