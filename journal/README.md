@@ -96,6 +96,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [plan-order](plan-order.md) | Starting jobs in the order of the read plan |
 | [planning-slices](planning-slices.md) | Planning in short slices |
 | [prefetching](prefetching.md) | Random and sparse readers beside a straggler |
+| [promise-check-after-read-leases](promise-check-after-read-leases.md) | Histories, kills and a second reading of archiving, groups and `root://` |
 | [promise-check-after-the-log-archive](promise-check-after-the-log-archive.md) | Histories, power losses and a second reading of the new save and recovery paths |
 | [promise-coverage](promise-coverage.md) | Which promises were checked, at which commit and how |
 | [read-ahead](read-ahead.md) | Read-ahead |

@@ -37,6 +37,8 @@ code unless its row says otherwise. The `cause-*.md` entries have the partial fi
 | copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`, since [its disk may be old](cause-tape-errors.md). Nothing is read twice. | `test_reboot_does_not_make_first_reads_count_as_lost_copies` |
 | outside 9 | Only one file is requested while a remote recall command calls every file missing. The intact file fails until a retry; [a bad file looks the same](tape-limits.md). | `test_lost_namespace_of_a_recall_command_fails_no_lone_file` |
 | K54 | Open, replaced outputs exceed a quarter of a site, their reader reaches no agent for 5 minutes, or both of their sites are lost in turn. Their reads fail. | `test_open_replaced_outputs_may_exceed_a_quarter_of_a_site` |
+| archive 1 | An output is archived while it is open, and the caches then evict it. Its reader fails with `VersionConflictError` instead of recalling it. [Reproduced](promise-check-after-read-leases.md). | |
+| replay 1 | After the loss of all control state and the rollback of one site, one paused block server [stopped all lookups](promise-check-after-read-leases.md#histories) until it resumed. Seen in a history. | |
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](cause-mount-versions.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
 | R21-2 | After `retry --exclude`, a task opens its earlier output without truncation, only to replace it. [It fails](cause-retries.md). The fix of R18-5 caused it. | `test_task_may_touch_and_replace_its_output_after_an_exclusion` |
