@@ -35,5 +35,5 @@ etcd's quorum twice and all brokers twice. In the second, the broker awaited one
 
 - `test_vector_read_transfers_only_its_ranges` takes the best of three passes, so it misses excess traffic that is intermittent.
 - The xroot tests' stream timeout rose from 2 to 5 s, and their stall from 6 to 8 s. That still outlasts the timeout.
-- With `--slow-parts`, a disk at 2% of its speed may excuse a repeated recall, as a stalled one does. The load of seed 4108 passes without that.
+- With `--slow-parts`, a disk at 2% of its speed could excuse a repeated recall. The load of seed 4108 passes without that excuse, so it is removed.
 - Recalls ahead of a scan may be four times its opens, instead of once. That is a change of policy.

@@ -11,7 +11,7 @@ from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
 from tests.history.scenario import CORRUPT_PATH
 
-OUTAGE_KINDS = ("kill", "pause", "erase", "rollback", "destroy", "power-loss", "partition", "fail-disk", "slow-disk")
+OUTAGE_KINDS = ("kill", "pause", "erase", "rollback", "destroy", "power-loss", "partition", "fail-disk")
 RECONNECTION_TIME = 5.0
 """A process may be unreachable for this long after an undo, while it starts or TCP retransmits."""
 SPOOL_SYNC_TIME = 2.0
