@@ -19,17 +19,21 @@ On a link at 15%, a simulated task then gets more than half of its rate. The ste
 traffic proves nothing. They follow time and not load, or a job that reads less than it reserved would never widen. A job without tasks starts jointly
 and cannot take steps; the steps kept such jobs waiting, so they are exempt.
 
-## Failovers within a congested site
+## Mirrors behind a congested link
 
-`test_short_job_that_missed_its_rate_gets_a_notice_at_its_end` failed in one CI run: its job was revoked at 1.08 MB/s on a link of 2 MB/s. With twelve copies
-side by side, 1 of 6 failed at 8bc3ed73 and 3 of 6 at 822ff91f. The file lay on two mirrored servers. After 0.57 s the reader avoided the first one, and fetched the same
-4 MiB from the second over the same link. Even the passing runs lost 2 s to that, and had 12.6 MB where a revocation begins at 12.5.
+`test_short_job_that_missed_its_rate_gets_a_notice_at_its_end` failed in one CI run: its job was revoked at 1.08 MB/s on a link of 2 MB/s. The file lay on two mirrored
+servers. After 0.57 s the reader avoided the first one, and fetched the same 4 MiB from the second over the same link. Even the passing runs lost 2 s to that, and had
+12.6 MB where a revocation begins at 12.5. These are copies of that test, side by side:
 
-| Tried | Failures of 12 |
-| --- | --- |
-| A mirror's failover waits for `_LINK_FAILOVER_DELAY` too | 5 |
-| Also, a server on a congested link is late only from its latest reply | 5 |
+| Version | Failures | Seconds for 30 MB |
+| --- | --- | --- |
+| 8bc3ed73; 822ff91f | 1 of 6; 3 of 6 | 17.4 to 18.0 |
+| A mirror's failover waits for `_LINK_FAILOVER_DELAY` too | 5 of 12 | 18.0 to 18.6 |
+| Also, a server on a congested link is late only from its latest reply | 5 of 12 | 17.9 to 18.5 |
+| While pings show the link congested, a mirror's failover waits 5 s | 0 of 14 | 15.2 to 15.3 |
 
-Neither is kept. The first reply alone takes 2.1 s, and afterwards the busy connection's ping is late while the idle witness's is not. A fix must judge a server by the bytes
-that arrive within a reply. **The fault is open.** The revocation keeps the promise of a rate or a notice, but is needless. The test is about the notice at a job's end, so its file
-now lies on one server, with the same rates and assertions. No test covers the mirror; to reproduce it, give that test's site `archive` two servers again.
+The second attempt failed because the first reply alone takes 2.1 s, and the busy connection's ping is then late while the idle witness's is not.
+The cost of the third is that a silent server behind a congested link delays a mirrored file by 5 s. Stripes with several data blocks are unchanged.
+Judging a server by the bytes that arrive within a reply would need no such delay, and was not tried.
+
+Before that fix, the test's file was moved to a single server, which passed 14 of 14 runs. A model that reviewed the change rejected it: revocation is the last resort, so the test was right. It is undone.

@@ -31,7 +31,6 @@ code unless its row says otherwise. The `cause-*.md` entries have the partial fi
 | --- | --- | --- |
 | R19-1 | A new `O_APPEND` file is renamed on the mount while it is open, and another client saves that name. Its close [fails with `EIO`](cause-mount-versions.md). The fix of T17-6 caused it. | `test_later_rename_of_an_open_appended_file_replaces_an_earlier_one` |
 | control 16, K52 | Retained files exceed all caches, because of new recalls, outputs or lost disks, or overlapping datasets fit in no order. A last copy is evicted, and its readers [must wait](cause-scheduler-waits.md) for the end of the recall window. | `test_job_does_not_wait_for_the_recall_window_of_evicted_files`, `test_waiting_job_keeps_its_last_copies_if_no_order_of_the_jobs_fits` |
-| mirror 1 | A job reads a mirrored file over a link that gives 80% of its rate. The reader takes the late replies for a slow server, and fetches them again from the mirror over the same link. The job can then get under half of its rate for 10 s, and is [revoked](congested-links.md#failovers-within-a-congested-site). Reproduced. | |
 | K42 | The estimate assumes 5 ms for each cold file. A job on thousands of small ones was told 18 s, and waited 91 s on a loaded machine. | `test_estimate_follows_the_observed_rate_of_small_recalls` |
 | R17-5 | A command does not wait for its helper, whose child then gets SIGKILL from a handler or `PR_SET_PDEATHSIG`. The task [fails, sometimes by chance](cause-guessed-intent.md). The fix of unnoticed background kills caused it. | `test_terminated_helper_may_kill_its_child` |
 | K28 | A bad file always fails without data, and with an unknown message. It is deferred until an operator acts; [an outage looks the same](tape-limits.md). So is a staged file whose download the door always refuses. | `test_files_with_one_unknown_error_fail` |

@@ -5,7 +5,6 @@ import json
 import sys
 
 import pytest
-from msgspec.structs import replace
 
 import costage
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
@@ -101,10 +100,7 @@ def test_starved_task_runs_again_and_no_other_task_does(testbed, tmp_path):
         assert read_runs(job_id) == [0, 0, 1, 2]
 
 
-def test_short_job_that_missed_its_rate_gets_a_notice_at_its_end(start_testbed, topology, tmp_path):
-    # With one server, the worker gets the link's rate. A mirror repeats bytes on it: the open fault "mirror 1".
-    sites = Site("archive", 0, (Server(1),)), *topology.sites[1:]
-    testbed = start_testbed(replace(topology, sites=sites))
+def test_short_job_that_missed_its_rate_gets_a_notice_at_its_end(testbed, tmp_path):
     testbed.archive_files([ArchiveFile("/data/short", FILE_SIZE, "T1")])
     testbed.run_function("east", lambda: costage.Client().stage("/data/short", site="archive").wait(TIMEOUT))
     options = ["--site", "remote", "--rate", "2.5MB/s", "--read-fraction", "1", "--wait", "--json"]

@@ -321,3 +321,31 @@ def test_retries_of_a_missing_block_discard_no_operands_on_a_slow_link(server_co
     for number in erased_numbers:
         simulator.get_server(number).fault = "erased"
     assert simulator.read_parts(ALL_BLOCKS) < 2 * len(CONTENT) / 1e6
+
+
+def read_whole_stripes(simulator, keys):
+    """Return the duration of a sequential read that needs all of `keys` at once."""
+    read, delivered = simulator.create_read()
+    read.plan.is_dense, started_at = True, simulator.now
+    simulator.planner.set_window(read, range(len(keys)))
+    simulator.planner.load_blocks(started_at, read, dict.fromkeys(range(len(keys)), started_at))
+    assert read.fetches_whole_stripes
+    simulator.planner.request_parts(started_at, read, [(key, started_at) for key in keys])
+    assert simulator.run_until(lambda: delivered == set(keys), timeout=60)
+    return simulator.now - started_at
+
+
+def test_mirror_repeats_no_bytes_on_a_congested_link():
+    simulator = ReadSimulator({"west": 2})
+    simulator.link_rates["west"] = 2e6
+    read_whole_stripes(simulator, ALL_BLOCKS[:4])
+    assert sum(server.sent_bytes for server in simulator.servers.values()) == 4 * BLOCK_SIZE
+
+
+@pytest.mark.parametrize(("is_congested", "limit"), [(False, 0.6), (True, 5.9)])
+def test_mirror_replaces_a_mute_server(is_congested, limit):
+    simulator = ReadSimulator({"west": 2})
+    (server := simulator.get_server(0)).fault = "mute"
+    if is_congested:
+        simulator.planner.routes.get_health(server).site.avoided_until = 20.0
+    assert read_whole_stripes(simulator, ALL_BLOCKS[:1]) < limit

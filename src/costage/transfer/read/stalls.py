@@ -17,6 +17,8 @@ _LINK_PING_TOLERANCE = 0.3
 """A lost packet delays one connection for about this long."""
 _LINK_FAILOVER_DELAY = 1.0
 """A failover that repeats the pending bytes on a link would turn brief congestion into a collapse."""
+_CONGESTED_MIRROR_DELAY = 5.0
+"""A mirror repeats every pending byte on the same link. This is half of the starvation window."""
 _WITNESS_COUNT = 3
 _WITNESS_FACTOR = 4
 """A server is silent if its ping takes this many times as long as those of other servers in its row."""
@@ -47,8 +49,10 @@ class StallDetector:
         old_cost, interval = health.get_cost(now), max(_REVIEW_INTERVAL, (now - request.sent_at) / 4, slack / 4)
         block_time = request.read.file.block_size / health.rate
         failover_delay = site.round_trip + _FAILOVER_DELAY + _FAILOVER_FACTOR * (site.delay + block_time)
+        # Pings need this long to show that the link is the cause.
+        link_delay = max(_get_link_delay(now, request), _LINK_FAILOVER_DELAY * _has_only_remote_mirror(request))
         # A server that is short of memory postpones a load until the reader has caught up with the previous one.
-        if -slack > failover_delay + _get_link_delay(request) and isinstance(request, Fetch):
+        if -slack > failover_delay + link_delay and isinstance(request, Fetch):
             health.record_stall(now, -slack, _FAILOVER_DELAY + interval)
         if health.ping_ended_at > request.sent_at:
             # The ping follows the reply that the server is sending.
@@ -118,7 +122,7 @@ class StallDetector:
         others = [self._routes.get_health(witness) for witness in witnesses]
         delays = [other.get_ping_delay(math.inf) for other in others] or [0.0]
         if _WITNESS_FACTOR * statistics.median_low(delays) < delay:
-            if delay > _get_link_delay(request):
+            if delay > _get_link_delay(now, request):
                 _avoid_server(now, health, delay)
                 health.is_silent = health.ping_ended_at == math.inf
                 if health.is_silent and health.stall_time <= MAX_BRIEF_STALL:
@@ -143,7 +147,14 @@ def _distrust_loads(fetch: Fetch) -> bool:
     return bool(loads)
 
 
-def _get_link_delay(request: Load | Fetch) -> float:
+def _has_only_remote_mirror(request: Load | Fetch) -> bool:
+    replicas = request.read.file.replicas
+    return bool(request.health.site.round_trip) and len(replicas) == 1 and replicas[0].layout.data_count == 1
+
+
+def _get_link_delay(now: float, request: Load | Fetch) -> float:
+    if now < request.health.site.avoided_until and _has_only_remote_mirror(request):
+        return _CONGESTED_MIRROR_DELAY
     read = request.read
     has_cheap_failover = read.fetches_whole_stripes or len(read.file.replicas) > 1
     return _LINK_FAILOVER_DELAY if request.health.site.round_trip and not has_cheap_failover else 0.0
