@@ -55,6 +55,8 @@ def test_saves_recalls_and_jobs_leave_stalled_disks(testbed, tmp_path):
 
 def test_save_leaves_a_slow_link(testbed):
     path = "/outputs/demo/distant"
+    # A disk counts as slow for 10 s after an earlier test's fault, and east would then be no healthy alternative.
+    wait_for_warnings(testbed)
     testbed.faults.degrade_link("west", "archive", rate=5e4)
     try:
         testbed.start_function("west", probes.save_output, path, 4 * SIZE).wait_for_result(90)
