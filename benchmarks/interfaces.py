@@ -18,8 +18,8 @@ import pycurl
 import uproot
 
 import costage
-from costage.protocol.tls import CA_CERTIFICATE_FILE
-from costage.protocol.token_discovery import discover_token
+from costage.protocol.auth.tls import CA_CERTIFICATE_FILE
+from costage.protocol.auth.token_discovery import discover_token
 from costage.testbed import ArchiveFile, Server, Site, Testbed, Topology
 from costage.testbed.interfaces import GatewayConnection, get_gateway_address, run_mount
 from costage.testbed.tape_content import matches_content

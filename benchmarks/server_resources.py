@@ -17,10 +17,10 @@ from costage.model.config import ServerConfig
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import TaggedBlock, tag_block, verify_block
-from costage.protocol import tls
-from costage.protocol.block import ConnectionFailedError, PieceKey
-from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer
-from costage.protocol.capabilities import load_authority
+from costage.protocol.auth import tls
+from costage.protocol.auth.capabilities import load_authority
+from costage.protocol.block.frames import ConnectionFailedError, PieceKey
+from costage.protocol.block.management import CopyFile, CopyReplica, CopyServer
 from costage.testbed import Server, Site, Testbed, Topology
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.connection import BlockConnection

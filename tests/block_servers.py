@@ -14,8 +14,8 @@ from costage.blockserver.service import run_server
 from costage.model.config import ServerConfig, split_address
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import TaggedBlock, tag_block
-from costage.protocol import pki, tls
-from costage.protocol.capabilities import Claims, load_authority
+from costage.protocol.auth import pki, tls
+from costage.protocol.auth.capabilities import Claims, load_authority
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 

@@ -12,8 +12,8 @@ import psutil
 import costage
 from costage.blockserver.disk.store import parse_piece_name
 from costage.client.write import upload
-from costage.store.etcd import connect_etcd
-from costage.store.log import load_image, read_image, read_log_status
+from costage.store.etcd.client import connect_etcd
+from costage.store.log.deltas import load_image, read_image, read_log_status
 from costage.testbed import wait_until
 from costage.testbed.tape_content import generate_content
 

@@ -23,8 +23,8 @@ from costage.model.config import ClusterConfig
 from costage.model.file_table import FilePage
 from costage.model.segments import Segment
 from costage.model.versions import LATEST_VERSION, RELEASE
-from costage.protocol import rpc_base
-from costage.store import log
+from costage.protocol.rpc import base as rpc_base
+from costage.store.log import deltas as log
 from costage.store.log_archive.format import LogRecord
 
 SNAPSHOT_PATH = Path(__file__).with_suffix(".txt")

@@ -10,7 +10,7 @@ from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import unquote
 
-from costage.protocol.tls import create_server_context
+from costage.protocol.auth.tls import create_server_context
 
 
 class TapeRestServer(ThreadingHTTPServer):

@@ -24,7 +24,7 @@ from pyroute2 import IPRoute
 
 from benchmarks.cached_reads.worker import REQUEST_SIZE, WorkerResult, WorkerSpec
 from benchmarks.xrootd import CACHE_SETTINGS, XrootdServer, get_executable
-from costage.store.etcd_install import find_etcd
+from costage.store.etcd.install import find_etcd
 from costage.testbed import ArchiveFile, Server, Site, Tape, Testbed, Topology, linux
 from costage.testbed.tape_content import generate_content
 

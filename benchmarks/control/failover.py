@@ -12,8 +12,8 @@ from pathlib import Path
 
 import costage
 from costage.model.config import ClusterConfig
-from costage.store.etcd import connect_etcd
-from costage.store.log import read_log_status
+from costage.store.etcd.client import connect_etcd
+from costage.store.log.deltas import read_log_status
 from costage.testbed import ArchiveFile, Testbed, wait_until
 from costage.testbed.tape_content import matches_content
 

@@ -15,17 +15,17 @@ from pathlib import Path
 from benchmarks.control.catalog_import import FILES_PER_DATASET, MEAN_FILE_SIZE, get_dataset_path, get_peak_memory
 from benchmarks.control.scale import initial_state
 from benchmarks.control.scale.initial_state import SITES, WORKERS_PER_JOB
-from costage.broker import archiver
+from costage.broker.names import archiver
 from costage.model.config import ClusterConfig
 from costage.model.jobs import Job, JobSpec, JobState, JobStatus
 from costage.model.records import Output
 from costage.model.segments import CatalogSegment, SegmentKind
 from costage.model.state import Change
 from costage.model.units import format_size
+from costage.store.catalog.segment_store import compute_segment_id
 from costage.store.codec import encode_value
-from costage.store.etcd import connect_etcd
-from costage.store.log import LoggedState
-from costage.store.segment_store import compute_segment_id
+from costage.store.etcd.client import connect_etcd
+from costage.store.log.deltas import LoggedState
 from costage.testbed import Testbed
 
 DAILY_JOB_COUNT = 4000

@@ -14,16 +14,16 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
-from costage.broker import archiver
+from costage.broker.names import archiver
 from costage.model.records import Output
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.model.state import ClusterState
 from costage.model.units import format_size
-from costage.store.catalog import open_catalog
+from costage.store.catalog.index import open_catalog
+from costage.store.catalog.segment_store import SegmentStore
 from costage.store.codec import encode_value
-from costage.store.log import LoggedState
-from costage.store.namespace import Namespace
-from costage.store.segment_store import SegmentStore
+from costage.store.log.deltas import LoggedState
+from costage.store.names.namespace import Namespace
 
 SEGMENT_SIZE = archiver.OUTPUTS_PER_SEGMENT
 

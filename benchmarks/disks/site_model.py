@@ -19,7 +19,7 @@ from costage.blockserver.disk.scans import PieceLoad, PieceScan, find_reading_sc
 from costage.blockserver.disk.scheduler import DiskScheduler
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, MAX_RUN_LENGTH, PAGE_SIZE
-from costage.protocol.capabilities import Claims, RequestClass
+from costage.protocol.auth.capabilities import Claims, RequestClass
 
 WORKER_RATE = 50e6 / BLOCK_SIZE
 """All sizes here are in blocks."""

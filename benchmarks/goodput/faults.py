@@ -11,8 +11,8 @@ from benchmarks.goodput.submitter import Run
 from benchmarks.goodput.workload import Fault
 from costage.model.config import ClusterConfig, ProcessConfig
 from costage.model.errors import UnavailableError
-from costage.protocol.admin_api import GetClusterStatus
-from costage.protocol.rpc_sync import RpcClient
+from costage.protocol.api.admin_api import GetClusterStatus
+from costage.protocol.rpc.sync_client import RpcClient
 from costage.testbed.hard_disk import HardDisk
 
 FaultInjector = Callable[[Fault, ExitStack], None]

@@ -25,8 +25,8 @@ from costage.model.config import (
     validate_config,
 )
 from costage.model.errors import UsageError
-from costage.protocol import pki
-from costage.protocol.tokens import TokenIssuer
+from costage.protocol.auth import pki
+from costage.protocol.auth.tokens import TokenIssuer
 from costage.testbed import archiving
 from costage.testbed.configuration import DirectoryLayout, build_config, save_topology, write_tokens
 from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config

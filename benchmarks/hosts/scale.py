@@ -28,7 +28,7 @@ from costage.model.config import ProcessConfig, format_toml, load_config
 from costage.model.errors import UnavailableError
 from costage.model.roles import get_roles
 from costage.model.units import format_size
-from costage.store.etcd import build_put, connect_etcd, get_prefix_end
+from costage.store.etcd.client import build_put, connect_etcd, get_prefix_end
 from costage.testbed import wait_until
 from costage.testbed.configuration import DirectoryLayout
 

@@ -21,8 +21,8 @@ import uvloop
 
 from costage.model.jobs import WorkerUsage
 from costage.model.processes import raise_descriptor_limit
-from costage.protocol import pilot_api as api
-from costage.protocol.tls import create_authority_context
+from costage.protocol.api import pilot_api as api
+from costage.protocol.auth.tls import create_authority_context
 from costage.worker.pilot.session import PilotSession
 
 _POLL_INTERVAL = 0.1

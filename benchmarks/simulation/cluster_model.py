@@ -20,11 +20,11 @@ from costage.model.jobs import JobKind, JobSpec, JobState
 from costage.model.records import FileInfo, ReplicaState
 from costage.model.shares import split_shares, split_workers
 from costage.model.state import ClusterState
-from costage.protocol.job_api import JobView, SubmitJob
-from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, GetRevision
-from costage.protocol.service_api import REPORT_INTERVAL
-from costage.store.catalog import Catalog
-from costage.store.namespace import Namespace
+from costage.protocol.api.job_api import JobView, SubmitJob
+from costage.protocol.api.service_api import REPORT_INTERVAL
+from costage.protocol.rpc.base import BrokerRequest, ChangeRequest, GetRevision
+from costage.store.catalog.index import Catalog
+from costage.store.names.namespace import Namespace
 from costage.testbed.configuration import DirectoryLayout, build_config
 from costage.testbed.topology import Topology
 

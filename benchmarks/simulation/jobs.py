@@ -20,7 +20,7 @@ from costage.model.jobs import (
 from costage.model.records import ReplicaState
 from costage.model.state import ClusterState
 from costage.model.tasks import decode_task_set, encode_task_set, list_unfinished_tasks
-from costage.protocol.service_api import JobReport
+from costage.protocol.api.service_api import JobReport
 
 
 class JobProfile(NamedTuple):

@@ -12,8 +12,8 @@ from costage.model.errors import QuotaExceededError, UnavailableError, UploadExp
 from costage.model.identity import Identity
 from costage.model.jobs import JobPlan
 from costage.model.state import ClusterState
-from costage.protocol.upload_api import CommitUpload, ReserveUpload, UploadSpec
-from costage.protocol.user_api import RemoveOutput
+from costage.protocol.api.upload_api import CommitUpload, ReserveUpload, UploadSpec
+from costage.protocol.api.user_api import RemoveOutput
 
 
 class OutputModel:

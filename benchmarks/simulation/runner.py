@@ -17,7 +17,7 @@ from costage.blockserver.disk.memory import compute_default_run_memory
 from costage.model.config import ClusterConfig
 from costage.model.errors import JobRefusedError
 from costage.model.jobs import JobSpec
-from costage.protocol.job_api import GetJob
+from costage.protocol.api.job_api import GetJob
 
 STARTUP_TIME = 1.0
 REMOTE_WAIT_TIME = 0.5

@@ -8,7 +8,7 @@ from costage.model.config import ClusterConfig
 from costage.model.jobs import JobPlan
 from costage.model.records import Recall, Replica, ReplicaState
 from costage.model.state import Change, ClusterState
-from costage.protocol.service_api import AgentReport, DiskLoad, ReplicaKey, ServerHeartbeat
+from costage.protocol.api.service_api import AgentReport, DiskLoad, ReplicaKey, ServerHeartbeat
 
 _MIN_FILL_FRACTION = 0.02
 

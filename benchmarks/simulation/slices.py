@@ -11,9 +11,9 @@ from typing import ClassVar
 from benchmarks.goodput.report import get_percentile
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
-from costage.broker.core_runner import run_timed_tick
+from costage.broker.leader.core_runner import run_timed_tick
 from costage.model.jobs import JobSpec
-from costage.store.follower import COLLECTION_THRESHOLD
+from costage.store.log.follower import COLLECTION_THRESHOLD
 from costage.testbed.topology import LinkConditions, Server, Site, Tape, Topology
 
 JOB_COUNT, JOBS_PER_STEP = 1000, 10

@@ -10,7 +10,7 @@ from costage.model.config import ClusterConfig, MoverConfig, TapeConfig
 from costage.model.records import FileInfo
 from costage.mover import messages
 from costage.mover.scheduler import DriveScheduler
-from costage.protocol.mover_api import MoverOrders, MoverReport
+from costage.protocol.api.mover_api import MoverOrders, MoverReport
 
 
 class Drive:

@@ -12,7 +12,7 @@ from benchmarks.disks import cluster
 from benchmarks.disks.readers import run_background_readers
 from benchmarks.stalls.probes import save_output, verify_file
 from costage.model.units import parse_size
-from costage.protocol.admin_api import GetClusterStatus
+from costage.protocol.api.admin_api import GetClusterStatus
 from costage.testbed import Server, Site
 from costage.testbed.readiness import call_agent
 from costage.testbed.waiting import wait_until

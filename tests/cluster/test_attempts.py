@@ -11,7 +11,7 @@ import pytest
 import costage
 from costage.model.identity import Identity
 from costage.model.processes import read_stat_fields
-from costage.protocol.user_api import ListDirectory, LocateFiles
+from costage.protocol.api.user_api import ListDirectory, LocateFiles
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.interfaces import GatewayConnection, run_mount
 from tests.programs import require_programs

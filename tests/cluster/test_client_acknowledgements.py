@@ -21,7 +21,7 @@ import pytest
 import costage
 from costage.client.copying import copy_file
 from costage.client.session import Session
-from costage.protocol.upload_api import CommitUpload
+from costage.protocol.api.upload_api import CommitUpload
 from tests.programs import INTERFACE_TOPOLOGY
 
 

@@ -12,7 +12,7 @@ from costage.client import session
 from costage.client.read import leases
 from costage.client.read.context import ReadCall
 from costage.client.session import Session
-from costage.protocol.user_api import RenewLeases
+from costage.protocol.api.user_api import RenewLeases
 from costage.testbed import ArchiveFile, wait_until
 from tests.programs import INTERFACE_TOPOLOGY
 

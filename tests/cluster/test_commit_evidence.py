@@ -9,7 +9,7 @@ import costage
 from costage.client.session import Session
 from costage.client.write.batches import upload_small_files
 from costage.client.write.output import upload_file
-from costage.protocol.upload_api import MAX_INLINE_SIZE, CommitUpload
+from costage.protocol.api.upload_api import MAX_INLINE_SIZE, CommitUpload
 from costage.testbed import Server, Site, Topology, wait_until
 from tests.output_load import count_sites_by_content, disable_inline_commits
 

@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from costage.model.errors import CostageError, NotLeaderError
 from costage.model.records import Dataset
-from costage.store import log, log_writer
-from costage.store.etcd import MAX_REQUEST_SIZE, LeaseNotFoundError, StatusReply, connect_etcd, get_prefix_end
-from costage.store.follower import StateFollower
+from costage.store.catalog.segment_store import SegmentStore
+from costage.store.etcd.client import MAX_REQUEST_SIZE, LeaseNotFoundError, StatusReply, connect_etcd, get_prefix_end
+from costage.store.log import deltas as log
+from costage.store.log import writer as log_writer
+from costage.store.log.follower import StateFollower
 from costage.store.peers import connect_peers
-from costage.store.segment_store import SegmentStore
 from costage.testbed import Server, Site, Tape, Topology
 
 

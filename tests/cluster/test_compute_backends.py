@@ -18,8 +18,8 @@ import pytest
 
 from benchmarks.pilots.slurm_cluster import NODE_CPU_COUNT, NODES, SlurmCluster
 from costage.model.identity import Identity
-from costage.protocol.pilot_api import HELLO_HEADER, PILOT_PATH, PILOT_VERSION, TICKET_VARIABLE, Hello, Ticket
-from costage.protocol.tls import create_client_context
+from costage.protocol.api.pilot_api import HELLO_HEADER, PILOT_PATH, PILOT_VERSION, TICKET_VARIABLE, Hello, Ticket
+from costage.protocol.auth.tls import create_client_context
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.cluster.conftest import run_testbed

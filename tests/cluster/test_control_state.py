@@ -6,11 +6,11 @@ import pytest
 
 import costage
 from costage.model.errors import NotLeaderError
-from costage.protocol.job_api import ListJobs
-from costage.protocol.rpc_sync import RpcClient
-from costage.protocol.token_discovery import discover_token
-from costage.protocol.user_api import RemoveOutput
-from costage.store.voting import read_disk_position
+from costage.protocol.api.job_api import ListJobs
+from costage.protocol.api.user_api import RemoveOutput
+from costage.protocol.auth.token_discovery import discover_token
+from costage.protocol.rpc.sync_client import RpcClient
+from costage.store.etcd.voting import read_disk_position
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.output_load import (

@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from costage.store.codec import LEADER_FORMAT_VERSION, encode_value
-from costage.store.etcd import connect_etcd
+from costage.store.etcd.client import connect_etcd
 from costage.testbed import Server, Site, Tape, Topology, wait_until
 from tests.output_load import check_outputs, find_leader_site, get_log_status, save_outputs, wait_for_etcd_member
 from tests.programs import pause_processes
@@ -24,7 +24,7 @@ def topology():
 
 def find_monitor(etcd_pid):
     children = psutil.Process(etcd_pid).children(recursive=True)
-    return next((child for child in children if child.cmdline()[3:4] == ["costage.store.member_check"]), None)
+    return next((child for child in children if child.cmdline()[3:4] == ["costage.store.etcd.member_check"]), None)
 
 
 @pytest.mark.parametrize("is_running", [False, True])

@@ -18,7 +18,7 @@ import urllib3
 
 import costage
 from costage.cli.main import run_command_line
-from costage.protocol.tls import create_client_context
+from costage.protocol.auth.tls import create_client_context
 from costage.store.disk_marker import remove_marker
 from costage.testbed import wait_until
 

@@ -9,7 +9,7 @@ import costage
 from costage.client.session import Session
 from costage.client.write import upload
 from costage.model.errors import ConflictError, CostageTimeoutError, PathExistsError, UnavailableError
-from costage.protocol.upload_api import CheckOutputName, CommitUpload
+from costage.protocol.api.upload_api import CheckOutputName, CommitUpload
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests import output_load

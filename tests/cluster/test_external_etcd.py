@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from costage.model.config import ProcessConfig, format_toml
-from costage.protocol import tls
-from costage.store.etcd import EtcdClient
-from costage.store.follower import StateFollower
-from costage.store.log import HEAD_KEY
+from costage.protocol.auth import tls
+from costage.store.etcd.client import EtcdClient
+from costage.store.log.deltas import HEAD_KEY
+from costage.store.log.follower import StateFollower
 from costage.testbed import Server, Site, Tape, Topology
 from tests.output_load import check_outputs, save_outputs
 

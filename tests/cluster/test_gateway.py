@@ -19,7 +19,7 @@ from msgspec.structs import replace
 import costage
 from costage.model import segments
 from costage.model.identity import Identity
-from costage.protocol.tls import create_server_context
+from costage.protocol.auth.tls import create_server_context
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.archiving import register_entries
 from costage.testbed.interfaces import GatewayConnection

@@ -14,10 +14,10 @@ import msgspec
 import psutil
 import pytest
 
-from costage.agent.compute.accounts import resolve_account
-from costage.agent.compute.backend import Allocation, PilotRequest
-from costage.agent.compute.htcondor import HTCondorBackend, HTCondorOptions
-from costage.protocol.pilot_api import TICKET_VARIABLE, Ticket
+from costage.agent.compute.backends.accounts import resolve_account
+from costage.agent.compute.backends.base import Allocation, PilotRequest
+from costage.agent.compute.backends.htcondor import HTCondorBackend, HTCondorOptions
+from costage.protocol.api.pilot_api import TICKET_VARIABLE, Ticket
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.cluster.conftest import run_testbed

@@ -15,7 +15,7 @@ from costage.model.config import split_address
 from costage.model.errors import AuthenticationError, ProtocolError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, count_blocks
 from costage.model.striping.tags import TAGS_SIZE
-from costage.protocol import block
+from costage.protocol.block import frames as block
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 

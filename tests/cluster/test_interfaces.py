@@ -19,7 +19,7 @@ import uproot
 
 import costage
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.token_discovery import discover_token
+from costage.protocol.auth.token_discovery import discover_token
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.interfaces import GatewayConnection, get_gateway_address, run_mount
 from costage.testbed.tape_content import generate_content

@@ -15,10 +15,10 @@ from costage.model.identity import DEFAULT_SCOPES
 from costage.model.jobs import Job, JobSpec, JobState, JobStatus
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.store.backup import load_backup
+from costage.store.catalog.segment_store import compute_segment_id
 from costage.store.codec import encode_value
-from costage.store.etcd import connect_etcd
-from costage.store.log import Image
-from costage.store.segment_store import compute_segment_id
+from costage.store.etcd.client import connect_etcd
+from costage.store.log.deltas import Image
 from costage.testbed import ArchiveFile, wait_until
 from tests.control_loss import restore_without_archive
 from tests.programs import INTERFACE_TOPOLOGY

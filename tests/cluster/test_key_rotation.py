@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from costage.model.identity import Identity
-from costage.protocol.capabilities import load_cluster_keys
+from costage.protocol.auth.capabilities import load_cluster_keys
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology, wait_until
 from tests.output_load import check_outputs, save_outputs, wait_for_etcd_member
 

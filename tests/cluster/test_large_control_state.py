@@ -7,12 +7,13 @@ import time
 from unittest.mock import Mock, patch
 
 from costage.model.records import Dataset, RecallCompletion, Replica, ReplicaRemoval, ReplicaState
-from costage.store import log, pages
 from costage.store.backup import create_backup, restore_backup
-from costage.store.etcd import connect_etcd
-from costage.store.log_writer import LogWriter
+from costage.store.catalog.segment_store import SegmentStore
+from costage.store.etcd.client import connect_etcd
+from costage.store.log import deltas as log
+from costage.store.log import pages
+from costage.store.log.writer import LogWriter
 from costage.store.peers import connect_peers
-from costage.store.segment_store import SegmentStore
 from costage.testbed import Server, Site, Tape, Topology, wait_until
 from tests.control_loss import recover_from_archive
 

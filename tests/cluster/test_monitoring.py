@@ -13,7 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import costage
 from costage.model.identity import Identity
-from costage.protocol import tls
+from costage.protocol.auth import tls
 from costage.testbed import ArchiveFile, wait_until
 from tests.browser import open_browser
 from tests.programs import INTERFACE_TOPOLOGY, require_programs

@@ -10,7 +10,7 @@ import costage
 from costage.access.mount import nodes
 from costage.access.mount.operations import serve_mount
 from costage.model.segments import ArchiveFile
-from costage.protocol.user_api import MAX_LISTING_ENTRY_COUNT
+from costage.protocol.api.user_api import MAX_LISTING_ENTRY_COUNT
 from costage.testbed import Server, Site, Topology, wait_until
 from costage.testbed.archiving import register_entries
 from tests.programs import require_programs

@@ -19,7 +19,7 @@ from costage.access.mount.files import OpenFiles
 from costage.access.mount.operations import serve_mount
 from costage.access.mount.writers import Writers
 from costage.model.segments import ArchiveFile
-from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
+from costage.protocol.api.tape_api import ARCHIVE_LOOKUP_LIFETIME
 from costage.testbed import wait_until
 from costage.testbed.archiving import register_entries
 from costage.testbed.interfaces import GatewayConnection

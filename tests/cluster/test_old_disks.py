@@ -9,9 +9,9 @@ import pytest
 
 import costage
 from costage.model.errors import UnavailableError
-from costage.protocol.rpc_sync import RpcClient
-from costage.protocol.token_discovery import discover_token
-from costage.protocol.user_api import ListDirectory, StatPath
+from costage.protocol.api.user_api import ListDirectory, StatPath
+from costage.protocol.auth.token_discovery import discover_token
+from costage.protocol.rpc.sync_client import RpcClient
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.control_loss import apply_faults

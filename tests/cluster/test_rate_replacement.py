@@ -6,7 +6,7 @@ import time
 import costage
 from benchmarks.goodput.runner import find_active_broker
 from costage.model.jobs import NoticeKind
-from costage.protocol.admin_api import GetClusterStatus
+from costage.protocol.api.admin_api import GetClusterStatus
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 
 FILE_SIZE = 16 * 10**6

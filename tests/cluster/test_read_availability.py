@@ -12,7 +12,7 @@ import pytest
 import costage
 from benchmarks.reading.cluster import stage_dataset
 from benchmarks.reading.worker import Load, iterate_requests, read_request
-from costage.protocol.read_lease_api import READ_LEASE_DURATION
+from costage.protocol.api.read_lease_api import READ_LEASE_DURATION
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 

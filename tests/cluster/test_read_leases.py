@@ -7,7 +7,7 @@ import pytest
 
 import costage
 from costage.model.errors import PathNotFoundError, UnavailableError
-from costage.protocol.user_api import StatPath
+from costage.protocol.api.user_api import StatPath
 from costage.testbed import LinkConditions, Server, Site, Topology, wait_until
 from tests.output_load import find_leader_site
 

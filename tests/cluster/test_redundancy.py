@@ -9,7 +9,7 @@ import pytest
 import costage
 from costage.client.session import Session
 from costage.model.striping.health import build_holding, is_recoverable
-from costage.protocol.user_api import LocateFiles
+from costage.protocol.api.user_api import LocateFiles
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 

@@ -10,7 +10,7 @@ import pytest
 
 import costage
 from costage.model.identity import Identity
-from costage.protocol.admin_api import GetClusterStatus
+from costage.protocol.api.admin_api import GetClusterStatus
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.programs import pause_processes

@@ -8,7 +8,7 @@ import costage
 from costage.client.session import Session
 from costage.model.errors import UnavailableError
 from costage.model.records import ServerState
-from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.protocol.api.user_api import RemoveOutput, RenameOutput
 from costage.testbed import ArchiveFile, Server, Site, Tape, Topology, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.control_loss import (

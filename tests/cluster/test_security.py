@@ -15,12 +15,15 @@ import msgspec
 import pytest
 
 import costage
-import costage.protocol
+import costage.protocol.api
 from costage.model.config import split_address
 from costage.model.identity import Identity
 from costage.model.jobs import JobSpec
-from costage.protocol import block, job_api, rpc_base, stage_api, tape_api, tls, upload_api, user_api, worker_api
-from costage.protocol.conditions import Condition
+from costage.protocol.api import job_api, stage_api, tape_api, upload_api, user_api, worker_api
+from costage.protocol.auth import tls
+from costage.protocol.block import frames as block
+from costage.protocol.rpc import base as rpc_base
+from costage.protocol.rpc.conditions import Condition
 from costage.testbed import LinkConditions, Tape, Topology, User, wait_until
 from tests.programs import pause_processes
 
@@ -54,8 +57,8 @@ def archive(testbed, tmp_path_factory):
 
 
 def list_all_request_types():
-    names = [module.name for module in pkgutil.iter_modules(costage.protocol.__path__) if module.name.endswith("_api")]
-    return rpc_base.list_request_types(*(importlib.import_module(f"costage.protocol.{name}") for name in names))
+    names = [module.name for module in pkgutil.iter_modules(costage.protocol.api.__path__)]
+    return rpc_base.list_request_types(*(importlib.import_module(f"costage.protocol.api.{name}") for name in names))
 
 
 def list_listening_addresses(testbed, *roles):

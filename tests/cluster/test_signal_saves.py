@@ -14,7 +14,7 @@ import pytest
 
 import costage
 from costage.client.session import Session
-from costage.protocol.upload_api import CommitUpload, OpenUpload
+from costage.protocol.api.upload_api import CommitUpload, OpenUpload
 from tests.cluster.test_mount_sharing import read_version, save_output
 from tests.output_load import disable_inline_commits
 

@@ -12,7 +12,7 @@ import costage
 from costage.client.job_spec import build_job_spec
 from costage.model.jobs import JobKind
 from costage.model.paths import SNAPSHOT_VARIABLE
-from costage.protocol.job_api import SubmitJob
+from costage.protocol.api.job_api import SubmitJob
 from costage.testbed import ArchiveFile, LinkConditions, Server, Site, Tape, Topology
 
 TIMEOUT = 90

@@ -15,7 +15,7 @@ from costage.model import segments
 from costage.model.checksums import Hasher
 from costage.model.errors import IntegrityError
 from costage.mover.scheduler import MAX_READ_COUNT
-from costage.protocol import pki
+from costage.protocol.auth import pki
 from costage.tape.drive import TapeFile
 from costage.testbed import Server, Site, Tape, Topology, wait_until
 from costage.testbed.archiving import register_entries

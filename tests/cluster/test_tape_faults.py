@@ -11,7 +11,7 @@ import costage
 from costage.model.errors import IntegrityError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.mover.scheduler import MAX_READ_COUNT
-from costage.protocol.admin_api import GetClusterStatus
+from costage.protocol.api.admin_api import GetClusterStatus
 from costage.testbed import ArchiveFile, wait_until
 from costage.testbed.tape_content import generate_content
 from tests.cold_dataset import (

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 import costage
 from costage.client.session import Session
-from costage.protocol.user_api import LocateFiles
-from costage.store import log
+from costage.protocol.api.user_api import LocateFiles
 from costage.store.codec import encode_value
-from costage.store.etcd import build_delete, build_put, connect_etcd, get_prefix_end
+from costage.store.etcd.client import build_delete, build_put, connect_etcd, get_prefix_end
+from costage.store.log import deltas as log
 from costage.testbed import wait_until
 from costage.testbed.tape_content import generate_content
 from tests.cluster import run_rolling_upgrade, write_release_data, write_release_jobs

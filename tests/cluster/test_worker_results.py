@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from costage.agent.compute import journal
-from costage.protocol.pilot_api import TaskSucceeded
+from costage.protocol.api.pilot_api import TaskSucceeded
 from costage.testbed import wait_until
 from tests.programs import INTERFACE_TOPOLOGY, require_programs
 

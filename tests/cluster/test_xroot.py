@@ -340,7 +340,7 @@ def test_port_refuses_other_accounts_and_hosts_and_its_loss_ends_the_run(testbed
     (server_id,) = (
         process_id
         for process_id in list_descendants(testbed.get_status().supervisor_pid)
-        if b"costage.worker.xroot_server" in read_process_file(process_id, "cmdline")
+        if b"costage.worker.inputs.xroot_server" in read_process_file(process_id, "cmdline")
         and f"COSTAGE_JOB_ID={job_id}\0".encode() in read_process_file(process_id, "environ")
     )
     os.kill(server_id, signal.SIGKILL)

@@ -11,8 +11,8 @@ from costage.model.errors import QuotaExceededError
 from costage.model.identity import Identity
 from costage.model.jobs import JobSpec
 from costage.model.records import UserPolicy
-from costage.protocol.admin_api import SetUserPolicy
-from costage.protocol.upload_api import ReserveUpload, UploadSpec
+from costage.protocol.api.admin_api import SetUserPolicy
+from costage.protocol.api.upload_api import ReserveUpload, UploadSpec
 from costage.testbed import Server, Site, Tape, Topology
 from tests.known_bugs.support import check_promise, mark_known_bug
 from tests.unit.scheduler.conftest import FILE_SIZE, CheckedModel

@@ -11,7 +11,7 @@ from costage.model.errors import AccessDeniedError, UnavailableError
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import TAG_SIZE, count_pages
-from costage.protocol.block import BlockMissingError, ConnectionFailedError
+from costage.protocol.block.frames import BlockMissingError, ConnectionFailedError
 from costage.transfer.connection import SILENCE_TIMEOUT
 from costage.transfer.read.parts import Fetch, Load, Ping, Read
 from costage.transfer.read.planner import ReadPlanner

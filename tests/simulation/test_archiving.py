@@ -7,9 +7,9 @@ import pytest
 from costage.model.errors import ConflictError, PathExistsError, PathNotFoundError
 from costage.model.jobs import JobKind
 from costage.model.segments import ArchiveFile
-from costage.protocol.job_api import CancelJob
-from costage.protocol.tape_api import ArchiveOutputs, CancelArchiving, GetArchiveStatus
-from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.protocol.api.job_api import CancelJob
+from costage.protocol.api.tape_api import ArchiveOutputs, CancelArchiving, GetArchiveStatus
+from costage.protocol.api.user_api import RemoveOutput, RenameOutput
 from tests.simulation.scenarios import FILE_SIZE, USER, advance_until, call_broker, get_agent, read_file, save_output
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.faults import FaultInjector

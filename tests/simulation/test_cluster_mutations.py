@@ -9,7 +9,7 @@ from costage.agent.storage.reconciler import StorageReconciler
 from costage.agent.storage.replica_index import SiteReplicaIndex
 from costage.broker.context import BrokerContext
 from costage.broker.core import BrokerCore
-from costage.broker.request_guard import RequestGuard
+from costage.broker.leader.request_guard import RequestGuard
 from costage.broker.storage.durability import OutputRepairer
 from costage.broker.storage.space import SpaceLedger
 from costage.broker.storage.uploads import UploadManager
@@ -17,15 +17,15 @@ from costage.model.jobs import Job, JobPlan, JobState, JobStatus
 from costage.model.records import Output, Recall, ReplicaState
 from costage.model.striping.geometry import Layout
 from costage.mover.scheduler import DriveScheduler
-from costage.protocol.admin_api import SetDraining
-from costage.protocol.block_admin import ServerStatus
-from costage.protocol.job_api import ListJobs, SubmitJob
-from costage.protocol.mover_api import MoverReport
-from costage.protocol.pilot_api import ShareResult
-from costage.protocol.service_api import AgentReport
-from costage.protocol.upload_api import CommitUpload
-from costage.protocol.user_api import RemoveOutput, RenameOutput
-from costage.store import voting
+from costage.protocol.api.admin_api import SetDraining
+from costage.protocol.api.job_api import ListJobs, SubmitJob
+from costage.protocol.api.mover_api import MoverReport
+from costage.protocol.api.pilot_api import ShareResult
+from costage.protocol.api.service_api import AgentReport
+from costage.protocol.api.upload_api import CommitUpload
+from costage.protocol.api.user_api import RemoveOutput, RenameOutput
+from costage.protocol.block.management import ServerStatus
+from costage.store.etcd import voting
 from costage.transfer.read.parts import Part
 from costage.transfer.read.planner import ReadPlanner
 from tests.simulation.simulator import network

@@ -11,9 +11,9 @@ from costage.agent.storage.surplus import MAX_STATE_AGE
 from costage.model.identity import Identity
 from costage.model.records import ReplicaState
 from costage.mover.messages import SendSucceeded
-from costage.protocol.admin_api import SetDraining
-from costage.protocol.block import PieceKey
-from costage.store.log_writer import LEASE_DURATION
+from costage.protocol.api.admin_api import SetDraining
+from costage.protocol.block.frames import PieceKey
+from costage.store.log.writer import LEASE_DURATION
 from tests.simulation.simulator.brokers import SERVICE, BrokerClient
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.cluster import Cluster

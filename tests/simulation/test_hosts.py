@@ -5,7 +5,7 @@ import pytest
 from costage.model.records import Replica, ServerState
 from costage.model.striping.domains import assess_protection
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.admin_api import GetClusterStatus, SetDraining, SetMaintenance
+from costage.protocol.api.admin_api import GetClusterStatus, SetDraining, SetMaintenance
 from tests.simulation.scenarios import (
     LOST_TIMEOUT,
     PATH,

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from costage.protocol.log_archive import ArchiveListing
+from costage.protocol.block.log_archive import ArchiveListing
 from costage.store.log_archive import planner
 from costage.store.log_archive.selection import ChainSelector
 from tests.simulation.simulator.invariants import InvariantError

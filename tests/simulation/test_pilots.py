@@ -7,12 +7,12 @@ import msgspec
 import pytest
 
 from costage.agent.compute import records
-from costage.agent.compute.backend import PilotStatus
+from costage.agent.compute.backends.base import PilotStatus
 from costage.agent.compute.dispatcher import Dispatcher
 from costage.model.errors import ConflictError, ProtocolError, UnavailableError
 from costage.model.jobs import BackendWait, RevokePolicy, TaskGrant
 from costage.model.tasks import decode_task_set, encode_task_set
-from costage.protocol import pilot_api as api
+from costage.protocol.api import pilot_api as api
 from costage.worker.pilot.session import PilotSession
 
 FAULT_STEP_COUNT, MAX_STEP_COUNT, STEPS_PER_TICK = 1500, 30_000, 20

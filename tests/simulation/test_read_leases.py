@@ -4,8 +4,8 @@ import math
 
 import pytest
 
-from costage.protocol.read_lease_api import READ_LEASE_DURATION
-from costage.protocol.store_api import Position
+from costage.protocol.api.read_lease_api import READ_LEASE_DURATION
+from costage.protocol.api.store_api import Position
 from costage.store.read_leases import holder, table
 from costage.store.read_leases.holder import ReadLeaseHolder
 from costage.store.read_leases.table import ReadLeaseTable

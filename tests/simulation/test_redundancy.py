@@ -5,9 +5,9 @@ import itertools
 import pytest
 
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.admin_api import GetClusterStatus, SetDraining
-from costage.protocol.block import PieceKey
-from costage.protocol.stage_api import StageFiles
+from costage.protocol.api.admin_api import GetClusterStatus, SetDraining
+from costage.protocol.api.stage_api import StageFiles
+from costage.protocol.block.frames import PieceKey
 from tests.simulation.scenarios import (
     FILE_SIZE,
     LOST_TIMEOUT,

@@ -5,11 +5,11 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from costage.broker.tape.spool_copies import SpoolCopies
 from costage.model.jobs import JobKind, JobSpec, JobState
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.mover.scheduler import DriveScheduler
-from costage.protocol.job_api import SubmitJob
+from costage.protocol.api.job_api import SubmitJob
+from costage.scheduler.tape.spool_copies import SpoolCopies
 from tests.simulation.scenarios import FILE_SIZE, LOST_TIMEOUT, RECALL_WINDOW, USER, advance_until, get_agent
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.faults import FaultInjector

@@ -10,13 +10,13 @@ from pathlib import Path
 
 import pytest
 
-from costage.agent.compute.local import LocalOptions
-from costage.agent.compute.slurm import SlurmOptions
+from costage.agent.compute.backends.local import LocalOptions
+from costage.agent.compute.backends.slurm import SlurmOptions
 from costage.cli.main import run_command_line
 from costage.model import config
-from costage.protocol import pki
-from costage.protocol.capabilities import Claims, load_authority
-from costage.protocol.tokens import TokenVerifier
+from costage.protocol.auth import pki
+from costage.protocol.auth.capabilities import Claims, load_authority
+from costage.protocol.auth.tokens import TokenVerifier
 from tests.programs import require_programs
 
 

@@ -9,12 +9,12 @@ import pytest
 
 from costage.agent.compute import journal, records
 from costage.agent.compute.attempt_run import AttemptRun, PilotConnection
-from costage.agent.compute.backend import PilotStatus, Submission
+from costage.agent.compute.backends.base import PilotStatus, Submission
 from costage.agent.compute.directories import AttemptDirectory
 from costage.agent.compute.journal_copies import CopyStore, JournalCopier
 from costage.model.jobs import RevokePolicy, TaskGrant
 from costage.model.tasks import encode_task_set
-from costage.protocol import pilot_api as api
+from costage.protocol.api import pilot_api as api
 from costage.worker.pilot.session import PilotSession
 from costage.worker.supervisor import WorkerSupervisor
 

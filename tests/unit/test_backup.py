@@ -5,8 +5,9 @@ import pytest
 
 from costage.model.errors import ConflictError
 from costage.model.state import ClusterState
-from costage.store import backup, log
-from costage.store.etcd import CompactedError
+from costage.store import backup
+from costage.store.etcd.client import CompactedError
+from costage.store.log import deltas as log
 
 
 @pytest.fixture(autouse=True)

@@ -15,11 +15,19 @@ from costage.model.config import split_address
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
 from costage.model.records import Capability
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol import block
-from costage.protocol.block import HELLO, MAGIC, REPLY_HEADER, VERSION, ConnectionFailedError, Operation, PieceKey
-from costage.protocol.block_admin import CopyServer, DeleteBlocks, DeletePieces, ListInventory, VerifyPiece
-from costage.protocol.capabilities import CapabilityAuthority, compute_proof
-from costage.protocol.conditions import Condition
+from costage.protocol.auth.capabilities import CapabilityAuthority, compute_proof
+from costage.protocol.block import frames as block
+from costage.protocol.block.frames import (
+    HELLO,
+    MAGIC,
+    REPLY_HEADER,
+    VERSION,
+    ConnectionFailedError,
+    Operation,
+    PieceKey,
+)
+from costage.protocol.block.management import CopyServer, DeleteBlocks, DeletePieces, ListInventory, VerifyPiece
+from costage.protocol.rpc.conditions import Condition
 from costage.transfer.connection import BlockConnection
 from tests.block_servers import BlockServers, create_block, read_block, write_piece
 

@@ -9,15 +9,15 @@ from costage.model.errors import AccessDeniedError, AuthenticationError, Integri
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, BLOCK_SIZES, PAGE_SIZE, Layout
 from costage.model.striping.tags import TAG_SIZE, count_pages, verify_block
-from costage.protocol.block import (
+from costage.protocol.auth.capabilities import select_write_grant
+from costage.protocol.block.frames import (
     MAX_EXTENT_COUNT,
     BlockMissingError,
     ConnectionFailedError,
     PieceDeletedError,
     PieceKey,
 )
-from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer
-from costage.protocol.capabilities import select_write_grant
+from costage.protocol.block.management import CopyFile, CopyReplica, CopyServer
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.write.writer import ReplicaWriter
 from tests.block_servers import BlockServers, create_block, flip_byte, read_block, read_pages, write_piece

@@ -5,8 +5,8 @@ import threading
 import pytest
 
 from costage.model.errors import InternalError
-from costage.protocol import tls
-from costage.protocol.block import ConnectionFailedError, PieceKey
+from costage.protocol.auth import tls
+from costage.protocol.block.frames import ConnectionFailedError, PieceKey
 from costage.transfer import sockets, transport
 from costage.transfer.connection import BlockConnection
 from costage.transfer.pool import ConnectionPool

@@ -28,13 +28,13 @@ from costage.model.records import (
 from costage.model.state import ClusterState
 from costage.model.striping.domains import assess_protection, build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, FILE_SIZE_LIMITS, get_stored_size
-from costage.protocol.admin_api import GetClusterStatus, SetDraining, SetUserPolicy
-from costage.protocol.rpc_base import GetRevision
-from costage.protocol.service_api import AgentReport, ReplicaKey, ServerHeartbeat
-from costage.protocol.upload_api import AbortUpload, CommitUpload, ReserveUpload, UploadSpec
-from costage.protocol.user_api import RemoveOutput, RenameOutput
-from costage.store.catalog import Catalog
-from costage.store.namespace import Namespace
+from costage.protocol.api.admin_api import GetClusterStatus, SetDraining, SetUserPolicy
+from costage.protocol.api.service_api import AgentReport, ReplicaKey, ServerHeartbeat
+from costage.protocol.api.upload_api import AbortUpload, CommitUpload, ReserveUpload, UploadSpec
+from costage.protocol.api.user_api import RemoveOutput, RenameOutput
+from costage.protocol.rpc.base import GetRevision
+from costage.store.catalog.index import Catalog
+from costage.store.names.namespace import Namespace
 
 SITES = ("archive", "east", "west")
 SERVICE = Identity("service", is_service=True)

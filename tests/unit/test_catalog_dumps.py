@@ -5,9 +5,9 @@ import pytest
 
 from costage.model.errors import UsageError
 from costage.model.segments import ArchiveFile
-from costage.store.dump_formats import read_rows
-from costage.store.dumps import DiskPaths, DumpOptions, convert_rows
-from costage.store.registration import SortedFiles
+from costage.store.catalog.dump_formats import read_rows
+from costage.store.catalog.dumps import DiskPaths, DumpOptions, convert_rows
+from costage.store.catalog.registration import SortedFiles
 
 MD5 = "900150983cd24fb0d6963f7d28e17f72"
 SHA256 = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"

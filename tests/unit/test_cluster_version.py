@@ -8,11 +8,11 @@ from costage.model.identity import Identity
 from costage.model.jobs import JobState, JobStatus
 from costage.model.records import ClusterVersion, Maintenance, UserPolicy
 from costage.model.state import ClusterState
-from costage.protocol.admin_api import SetClusterVersion, SetUserPolicy
-from costage.protocol.rpc_base import get_request_path
+from costage.protocol.api.admin_api import SetClusterVersion, SetUserPolicy
+from costage.protocol.rpc.base import get_request_path
 from costage.store import codec
-from costage.store.disk_log import DiskLog
-from costage.store.log import LoggedState
+from costage.store.log.deltas import LoggedState
+from costage.store.log.disk_log import DiskLog
 from tests.unit.test_broker_storage import Cluster
 
 VERSION = versions.LATEST_VERSION
@@ -23,7 +23,7 @@ BAN = UserPolicy("ada", ban_reason="abuse")
 @pytest.fixture
 def later_release(monkeypatch):
     monkeypatch.setitem(versions.ADDITIONS, VERSION + 1, {"UserPolicy.ban_reason", "JobState.REVOKED", "Maintenance"})
-    for module in ("model.versions", "broker.cluster_version"):
+    for module in ("model.versions", "broker.leader.cluster_version"):
         monkeypatch.setattr(f"costage.{module}.LATEST_VERSION", VERSION + 1)
 
 

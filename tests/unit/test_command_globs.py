@@ -8,7 +8,7 @@ from click.testing import CliRunner
 from costage.access.filesystem import CostageFileSystem
 from costage.cli import rm
 from costage.model.errors import PathNotFoundError, UsageError
-from costage.protocol.user_api import Entry
+from costage.protocol.api.user_api import Entry
 
 ROOT = "/outputs/demo"
 FILE_NAMES = ["run1.root", "run2.root", "name[^1]", "scratch/part.root"]

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from costage.broker import archiver
+from costage.broker.names import archiver
 from costage.broker.storage.space import SpaceLedger
 from costage.cli.admin._salvage import get_recovered_path
 from costage.model.errors import IntegrityError, ProtocolError, UnavailableError
@@ -28,18 +28,18 @@ from costage.model.segments import ArchiveFile, CatalogSegment, Segment, Segment
 from costage.model.state import COUNTER_NAMES, ClusterState, Delta
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import PieceInfo
-from costage.protocol.user_api import ListDirectory
-from costage.store import log
-from costage.store.catalog import Catalog, find_obsolete_segments
+from costage.protocol.api.user_api import ListDirectory
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import PieceInfo
+from costage.store.catalog.file_columns import build_columns
+from costage.store.catalog.index import Catalog, find_obsolete_segments
 from costage.store.codec import decode_value, encode_value
-from costage.store.disk_log import DiskLog
-from costage.store.file_columns import build_columns
 from costage.store.inferred_layouts import infer_holdings
-from costage.store.log_writer import LogWriter
-from costage.store.namespace import Namespace
-from costage.store.recovery import begin_recovery
+from costage.store.log import deltas as log
+from costage.store.log.disk_log import DiskLog
+from costage.store.log.recovery import begin_recovery
+from costage.store.log.writer import LogWriter
+from costage.store.names.namespace import Namespace
 from costage.store.salvage import parse_manifest
 
 

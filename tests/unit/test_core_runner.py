@@ -5,9 +5,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from costage.broker import core_runner
 from costage.broker.context import BrokerContext
-from costage.broker.core_runner import CoreRunner
+from costage.broker.leader import core_runner
+from costage.broker.leader.core_runner import CoreRunner
 from costage.model.records import RecallCompletion
 
 

@@ -2,8 +2,8 @@ import pytest
 
 from costage.model.records import FileInfo
 from costage.model.state import ClusterState
-from costage.store.catalog import Catalog
-from costage.store.namespace import Namespace
+from costage.store.catalog.index import Catalog
+from costage.store.names.namespace import Namespace
 
 
 @pytest.mark.parametrize("pattern", ["/data/*/events.root", "/data/**/*.root", "/*/run*"])

@@ -12,7 +12,7 @@ import pytest
 from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import tag_block
-from costage.protocol.block import DiskError, PieceDeletedError, PieceKey
+from costage.protocol.block.frames import DiskError, PieceDeletedError, PieceKey
 
 KEY = PieceKey(1, 1)
 

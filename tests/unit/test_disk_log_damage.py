@@ -7,8 +7,8 @@ import sqlite3
 
 import pytest
 
-from costage.store import log
-from costage.store.disk_log import DiskLog
+from costage.store.log import deltas as log
+from costage.store.log.disk_log import DiskLog
 from tests.unit.test_control_state import dump_state, encode_next_entry, generate_change
 
 

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from costage.agent.storage.usage import UsageTracker
 from costage.model.jobs import JobPlan
-from costage.protocol.block_admin import JobLimits, JobUsage, ServerStatus
-from costage.protocol.service_api import DiskLoad
+from costage.protocol.api.service_api import DiskLoad
+from costage.protocol.block.management import JobLimits, JobUsage, ServerStatus
 
 PLANS = {
     job_id: JobPlan(job_id, "east", 50e6, job_id, 0, 0, source_rates={"east": 100e6}, disk_counts={"east": 1.0})

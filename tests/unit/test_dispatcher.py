@@ -3,7 +3,7 @@
 import pytest
 
 from costage.agent.compute import records
-from costage.agent.compute.backend import Interruption, PilotStatus
+from costage.agent.compute.backends.base import Interruption, PilotStatus
 from costage.agent.compute.dispatcher import (
     CONNECTION_TICK_COUNT,
     MAX_FAILED_START_COUNT,
@@ -13,7 +13,7 @@ from costage.agent.compute.dispatcher import (
 from costage.model.errors import ConflictError, ProtocolError
 from costage.model.jobs import BackendWait, JobState, RevokePolicy, TaskGrant
 from costage.model.tasks import decode_task_set, encode_task_set
-from costage.protocol import pilot_api as api
+from costage.protocol.api import pilot_api as api
 from costage.worker.pilot.session import PilotSession
 
 TASK_COUNT = 200

@@ -8,7 +8,7 @@ from costage.model.config import TapeConfig
 from costage.model.records import ClusterMap, FileInfo, RecallCause, ReplicaLocation
 from costage.mover import messages
 from costage.mover.scheduler import MAX_READ_COUNT, MAX_SENDS_PER_SITE, DriveScheduler
-from costage.protocol.mover_api import MoverOrders, RecallOrder
+from costage.protocol.api.mover_api import MoverOrders, RecallOrder
 
 EAST, WEST = ReplicaLocation("east", 1, 1), ReplicaLocation("west", 2, 2)
 CONFIG = SimpleNamespace(recall_window=1000.0, server_lost_timeout=30.0, tape=TapeConfig("command"))

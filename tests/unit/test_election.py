@@ -4,10 +4,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from costage.broker.election import Election
+from costage.broker.leader.election import Election
 from costage.model.errors import UnavailableError
 from costage.model.segments import Segment
-from costage.store.segment_store import SegmentStore
+from costage.store.catalog.segment_store import SegmentStore
 
 
 async def test_broker_that_cannot_store_a_segment_sends_none_and_serves_no_agent(tmp_path):

@@ -3,9 +3,9 @@
 import contextlib
 from unittest.mock import AsyncMock, Mock
 
-from costage.store.environment_mirror import EnvironmentMirror
-from costage.store.environments import ENVIRONMENT_PREFIX
-from costage.store.etcd import KeyValue
+from costage.store.etcd.client import KeyValue
+from costage.store.log.environment_mirror import EnvironmentMirror
+from costage.store.log.environments import ENVIRONMENT_PREFIX
 
 
 async def test_no_bit_flip_changes_an_environment(tmp_path):

@@ -17,11 +17,12 @@ import pytest
 
 from costage.model.config import ProcessConfig
 from costage.model.errors import UnavailableError
-from costage.protocol.store_api import Position
-from costage.store import disk_marker, service, voting
+from costage.protocol.api.store_api import Position
+from costage.store import disk_marker
 from costage.store.codec import encode_value
-from costage.store.disk_guard import ROLLBACK_FLAG
-from costage.store.voting import MemberStatus, explain_unsafe_vote, read_disk_position
+from costage.store.etcd import service, voting
+from costage.store.etcd.disk_guard import ROLLBACK_FLAG
+from costage.store.etcd.voting import MemberStatus, explain_unsafe_vote, read_disk_position
 
 WAL_PATH = "member/wal/0.wal"
 
@@ -134,7 +135,7 @@ async def test_confirmed_member_joins_an_etcd_that_has_had_no_quorum_since_its_s
 
 MEMBER_PROGRAM = """
 import pathlib, sys
-from costage.store.disk_guard import DiskGuard
+from costage.store.etcd.disk_guard import DiskGuard
 guard = DiskGuard(pathlib.Path(sys.argv[1]))
 guard.wait_for_predecessor()
 is_confirmed = guard.confirm_disk()

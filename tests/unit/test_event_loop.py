@@ -5,8 +5,8 @@ import ssl
 from contextlib import suppress
 
 from costage.client.io_thread import run_coroutine
-from costage.protocol.pki import create_security_directory
-from costage.protocol.tls import create_client_context, create_server_context
+from costage.protocol.auth.pki import create_security_directory
+from costage.protocol.auth.tls import create_client_context, create_server_context
 
 
 def test_connection_that_is_cancelled_as_its_handshake_ends_logs_no_error(tmp_path, caplog):

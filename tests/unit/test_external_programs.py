@@ -2,7 +2,7 @@
 
 import pytest
 
-from costage.store import etcd_install
+from costage.store.etcd import install as etcd_install
 
 
 @pytest.fixture

@@ -2,10 +2,10 @@
 
 from unittest.mock import Mock
 
-from costage.broker.file_locks import FileLocks
+from costage.broker.names.file_locks import FileLocks
 from costage.model.identity import Identity
-from costage.protocol.locks import LOCK_LEASE_DURATION, PathLock
-from costage.protocol.user_api import UpdateLocks
+from costage.protocol.api.locks import LOCK_LEASE_DURATION, PathLock
+from costage.protocol.api.user_api import UpdateLocks
 
 PATH = "/outputs/demo/lock"
 FIRST_LOCK, SECOND_LOCK = (PathLock(PATH, owner_id, 0, 9, True, True) for owner_id in (1, 2))

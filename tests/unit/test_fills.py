@@ -10,8 +10,8 @@ from costage.blockserver.fetch_plan import FetchPlan
 from costage.model.errors import CostageError
 from costage.model.striping.geometry import BLOCK_SIZE, Layout
 from costage.model.striping.health import DECODING_DISTANCE, build_holding, is_recoverable
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyReplica, CopyServer
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyReplica, CopyServer
 from costage.transfer.connection import PieceWrite
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile

@@ -9,8 +9,8 @@ import pytest
 import uvloop
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, UnavailableError
-from costage.protocol import tls
-from costage.protocol.block import PieceKey
+from costage.protocol.auth import tls
+from costage.protocol.block.frames import PieceKey
 from costage.transfer import connection, detour
 from costage.transfer.pool import ConnectionPool
 from tests.block_servers import BlockServers, create_block, read_block, write_piece

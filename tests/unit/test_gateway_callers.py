@@ -12,9 +12,9 @@ from aiohttp import HttpVersion11
 from costage.access.gateway import callers
 from costage.client.session import Session
 from costage.model.errors import CostageError
-from costage.protocol.conditions import ChangeTracker, RevisionCache
-from costage.protocol.rpc_base import GetRevision
-from costage.protocol.user_api import RemoveOutput
+from costage.protocol.api.user_api import RemoveOutput
+from costage.protocol.rpc.base import GetRevision
+from costage.protocol.rpc.conditions import ChangeTracker, RevisionCache
 
 PATH = "/outputs/demo/a"
 

@@ -11,7 +11,7 @@ import pytest
 
 from costage.access.gateway.tls_transport import TlsTransport
 from costage.testbed import wait_until
-from costage.worker.gateway_connections import SCAN_INTERVAL, GatewayConnections
+from costage.worker.metering.gateway_connections import SCAN_INTERVAL, GatewayConnections
 
 Gateway = namedtuple("Gateway", "address")
 

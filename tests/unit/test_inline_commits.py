@@ -10,10 +10,10 @@ from costage.agent.storage.provisional import ProvisionalReplicas
 from costage.model.errors import AccessDeniedError, PathExistsError, QuotaExceededError, UploadExpiredError
 from costage.model.placement import ServerIndex
 from costage.model.records import PROVISIONAL_LIFETIME, UserPolicy
-from costage.protocol.admin_api import SetDraining
-from costage.protocol.upload_api import MAX_INLINE_SIZE, CommitUpload, CommitUploads, UploadSpec
-from costage.protocol.write_receipts import WriteReceipt, sign_receipt
-from costage.store.recovery import begin_recovery
+from costage.protocol.api.admin_api import SetDraining
+from costage.protocol.api.upload_api import MAX_INLINE_SIZE, CommitUpload, CommitUploads, UploadSpec
+from costage.protocol.auth.write_receipts import WriteReceipt, sign_receipt
+from costage.store.log.recovery import begin_recovery
 from tests.unit.test_broker_storage import CHECKSUM, PATH, SERVICE, USER, Cluster
 
 CONTENT_IDS = map(random.Random(1).getrandbits, itertools.repeat(63))

@@ -28,9 +28,9 @@ from costage.model.errors import ConflictError, CostageTimeoutError, IntegrityEr
 from costage.model.records import ClusterMap, FileLocation, ReplicaLocation, Server
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol import tls
-from costage.protocol.block import MAX_EXTENT_COUNT, MAX_READ_SIZE, PieceKey
-from costage.protocol.user_api import LocatedFile, Locations
+from costage.protocol.api.user_api import LocatedFile, Locations
+from costage.protocol.auth import tls
+from costage.protocol.block.frames import MAX_EXTENT_COUNT, MAX_READ_SIZE, PieceKey
 from costage.testbed import wait_until
 from costage.transfer.read.stalls import StallDetector
 from tests.block_servers import BlockServers, write_piece

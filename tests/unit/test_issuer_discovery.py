@@ -12,8 +12,8 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from costage.model.errors import AuthenticationError, UnavailableError, UsageError
-from costage.protocol import issuer_keys, tls, tokens
-from costage.protocol.pki import create_security_directory
+from costage.protocol.auth import issuer_keys, tls, tokens
+from costage.protocol.auth.pki import create_security_directory
 from costage.testbed import wait_until
 
 METADATA_PATH = "/.well-known/openid-configuration"

@@ -9,8 +9,9 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
-from costage.agent.compute import directories, journal, local
-from costage.agent.compute.backend import Allocation, PilotGroup, PilotRequest
+from costage.agent.compute import directories, journal
+from costage.agent.compute.backends import local
+from costage.agent.compute.backends.base import Allocation, PilotGroup, PilotRequest
 from costage.agent.compute.records import PilotJoined
 from costage.model.errors import IntegrityError
 

@@ -18,8 +18,8 @@ from costage.client.session import Session
 from costage.model.errors import UnavailableError
 from costage.model.jobs import ANY_SITE, Job, JobKind, JobSpec, JobState, JobStatus
 from costage.model.tasks import assign_reruns, encode_task_set, find_counted_attempts
-from costage.protocol.job_api import GetJob, LogChunk, LogCursor, ReadLogs
-from costage.protocol.pilot_api import LogWritten, TaskStarted, TaskSucceeded
+from costage.protocol.api.job_api import GetJob, LogChunk, LogCursor, ReadLogs
+from costage.protocol.api.pilot_api import LogWritten, TaskStarted, TaskSucceeded
 
 
 def append_events(path, events):

@@ -8,7 +8,7 @@ import pytest
 from costage.agent.compute import journal, records, runner
 from costage.agent.compute.attempt_run import AttemptRun
 from costage.agent.compute.attempt_store import AttemptStore
-from costage.agent.compute.backend import PilotStatus
+from costage.agent.compute.backends.base import PilotStatus
 from costage.agent.compute.directories import AttemptDirectory
 from costage.agent.compute.dispatcher import Effects
 from costage.agent.compute.logs import LogSource, read_logs
@@ -17,9 +17,9 @@ from costage.model.errors import UsageError
 from costage.model.jobs import Job, JobPlan, JobSpec, JobState, JobStatus, RevokePolicy
 from costage.model.state import ClusterState
 from costage.model.tasks import encode_task_set
-from costage.protocol import pilot_api as api
-from costage.protocol.job_api import LogCursor, ReadLogs
-from costage.protocol.service_api import JobReport
+from costage.protocol.api import pilot_api as api
+from costage.protocol.api.job_api import LogCursor, ReadLogs
+from costage.protocol.api.service_api import JobReport
 
 
 @pytest.fixture

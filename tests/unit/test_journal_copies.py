@@ -8,7 +8,7 @@ import pytest
 from costage.agent.compute import journal_copies
 from costage.agent.compute.journal_copies import CopyStore, JournalCopier, JournalCopy
 from costage.model.errors import UnavailableError, UsageError
-from costage.protocol.worker_api import JournalPart
+from costage.protocol.api.worker_api import JournalPart
 
 TIMEOUT = 60
 

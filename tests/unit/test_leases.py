@@ -14,8 +14,8 @@ from costage.model.identity import Identity
 from costage.model.records import FileInfo, Replica, ReplicaRemoval, ReplicaState, Server
 from costage.model.state import ClusterState
 from costage.model.striping.domains import build_layout
-from costage.protocol.capabilities import KEY_SIZE, CapabilityAuthority
-from costage.protocol.user_api import ListLeases, OutputLease, RenewLeases
+from costage.protocol.api.user_api import ListLeases, OutputLease, RenewLeases
+from costage.protocol.auth.capabilities import KEY_SIZE, CapabilityAuthority
 
 AUTHORITY = CapabilityAuthority(bytes(KEY_SIZE))
 LAYOUT = build_layout(1, "east", {f"server{index}": 10**8 for index in range(4)})

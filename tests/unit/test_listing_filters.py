@@ -9,9 +9,9 @@ from fsspec.implementations.memory import MemoryFileSystem
 from costage.access.filesystem import CostageFileSystem
 from costage.model.records import FileInfo, Output
 from costage.model.state import ClusterState
-from costage.protocol.user_api import StatPath
-from costage.store.catalog import Catalog
-from costage.store.namespace import Namespace
+from costage.protocol.api.user_api import StatPath
+from costage.store.catalog.index import Catalog
+from costage.store.names.namespace import Namespace
 
 NAMES = ["a1", "a2.root", "b1.root", "å1", "a]", "^1", "A1", "x[y"]
 PATHS = [f"/då/{directory}{name}" for directory in ("", "a/", "a/b/", "a.root/", "b-/") for name in NAMES]
@@ -37,7 +37,7 @@ def filesystem(monkeypatch, listings):
         listings.append(namespace.list_directory(request, is_slice=True))
         return listings[-1]
 
-    monkeypatch.setattr("costage.store.namespace.MAX_SEARCHED_FILE_COUNT", 2)
+    monkeypatch.setattr("costage.store.names.namespace.MAX_SEARCHED_FILE_COUNT", 2)
     monkeypatch.setattr("costage.client.client.Session", Mock())
     monkeypatch.setattr("costage.client.client.run_query", run_query)
     return CostageFileSystem()
@@ -45,7 +45,7 @@ def filesystem(monkeypatch, listings):
 
 @pytest.mark.parametrize(("prefix", "slice_entry_count"), [("", 272), ("/outputs", 272), ("/outputs", 1)])
 def test_filters_lose_no_match(filesystem, monkeypatch, prefix, slice_entry_count):
-    monkeypatch.setattr("costage.store.namespace._SLICE_ENTRY_COUNT", slice_entry_count)
+    monkeypatch.setattr("costage.store.names.namespace._SLICE_ENTRY_COUNT", slice_entry_count)
     reference = MemoryFileSystem(skip_instance_cache=True)
     reference.store, reference.pseudo_dirs = {}, [""]
     reference.pipe(dict.fromkeys(PATHS + OUTPUT_PATHS, b""))

@@ -14,7 +14,7 @@ from costage.blockserver.network.session import ConnectionHandler
 from costage.model.errors import AccessDeniedError, IntegrityError
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, Layout, get_parity_number
 from costage.model.striping.tags import TAG_SIZE
-from costage.protocol.block import (
+from costage.protocol.block.frames import (
     SLOW_RATE_FRACTION,
     BlockMissingError,
     DiskError,

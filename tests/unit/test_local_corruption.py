@@ -14,10 +14,10 @@ import pytest
 from costage.model.errors import UnavailableError
 from costage.model.segments import ArchiveFile, CatalogSegment, Segment
 from costage.model.state import ClusterState
-from costage.store.catalog import open_catalog
+from costage.store.catalog.index import open_catalog
+from costage.store.catalog.segment_store import SegmentStore, compute_segment_id
 from costage.store.codec import encode_value
 from costage.store.peers import PeerClient
-from costage.store.segment_store import SegmentStore, compute_segment_id
 
 PAGE_SIZE = 4096
 PATHS = [f"/data/run/{index:04}" for index in range(200)]

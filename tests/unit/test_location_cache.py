@@ -7,7 +7,7 @@ from unittest.mock import MagicMock
 
 from costage.client.read.locations import LOOKUP_BATCH_SIZE, Locator
 from costage.model.records import Capability, ClusterMap, FileLocation
-from costage.protocol.user_api import LocatedFile, Locations
+from costage.protocol.api.user_api import LocatedFile, Locations
 from costage.testbed import wait_until
 
 WORKER_COUNT = 20

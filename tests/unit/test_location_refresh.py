@@ -27,9 +27,9 @@ from costage.model.records import (
 )
 from costage.model.state import ClusterState
 from costage.model.striping.domains import build_layout
-from costage.protocol.capabilities import load_authority
-from costage.protocol.pki import create_security_directory
-from costage.protocol.user_api import LocatedFile, Locations
+from costage.protocol.api.user_api import LocatedFile, Locations
+from costage.protocol.auth.capabilities import load_authority
+from costage.protocol.auth.pki import create_security_directory
 from costage.testbed import wait_until
 
 FILE = FileInfo(0, "/data/a", 2**30, 7, "adler32:00000001", "T1")

@@ -12,17 +12,17 @@ from costage.model.errors import UnavailableError
 from costage.model.records import Dataset
 from costage.model.segments import Archival, CatalogSegment, Segment
 from costage.model.state import Delta
-from costage.protocol.block import ConnectionFailedError, DiskError
-from costage.protocol.log_archive import CHUNK_SIZE, RECORD_LENGTH, ArchiveRequest, Fence
-from costage.protocol.store_api import Position
-from costage.store import log
+from costage.protocol.api.store_api import Position
+from costage.protocol.block.frames import ConnectionFailedError, DiskError
+from costage.protocol.block.log_archive import CHUNK_SIZE, RECORD_LENGTH, ArchiveRequest, Fence
+from costage.store.catalog.segment_store import compute_segment_id
 from costage.store.codec import encode_value
+from costage.store.log import deltas as log
 from costage.store.log_archive.client import ArchiveClient
 from costage.store.log_archive.copies import CopyWriter, Snapshot, list_segment_ids
 from costage.store.log_archive.format import ArchiveCodec
 from costage.store.log_archive.planner import CommittedDelta
 from costage.store.log_archive.reader import ArchiveReader
-from costage.store.segment_store import compute_segment_id
 
 KEY = b"content key"
 SERVERS = [SimpleNamespace(name=site, site=site) for site in ("east", "west")]

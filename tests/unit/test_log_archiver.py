@@ -11,11 +11,11 @@ from costage.model.errors import UnavailableError
 from costage.model.jobs import JobState, JobStatus
 from costage.model.records import ArchiveStatus
 from costage.model.state import ClusterState
-from costage.protocol.admin_api import SetBan
-from costage.protocol.job_api import GetJob, ListJobs
-from costage.protocol.service_api import AgentReport
-from costage.protocol.store_api import Position
-from costage.protocol.user_api import RemoveOutput
+from costage.protocol.api.admin_api import SetBan
+from costage.protocol.api.job_api import GetJob, ListJobs
+from costage.protocol.api.service_api import AgentReport
+from costage.protocol.api.store_api import Position
+from costage.protocol.api.user_api import RemoveOutput
 
 COMPLETED, RUNNING = Mock(id=1, state=JobState.COMPLETED), Mock(id=3, state=JobState.RUNNING)
 WITH_OUTPUTS = Mock(id=2, state=JobState.COMPLETED)

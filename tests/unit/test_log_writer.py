@@ -7,17 +7,17 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from costage.broker.core_runner import CoreRunner
-from costage.broker.heartbeats import HeartbeatSender
+from costage.broker.leader.core_runner import CoreRunner
+from costage.broker.leader.heartbeats import HeartbeatSender
 from costage.model.errors import IntegrityError, SupersededError
 from costage.model.identity import Identity
 from costage.model.records import RecallCompletion
 from costage.model.state import Delta
-from costage.protocol.conditions import Revision
-from costage.protocol.user_api import RemoveOutput
-from costage.store import log
+from costage.protocol.api.user_api import RemoveOutput
+from costage.protocol.rpc.conditions import Revision
 from costage.store.codec import encode_value
-from costage.store.log_writer import LogWriter
+from costage.store.log import deltas as log
+from costage.store.log.writer import LogWriter
 
 
 async def test_undecodable_delta_fails_without_a_transaction():

@@ -5,13 +5,13 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from costage.model.errors import UnavailableError
-from costage.protocol.store_api import PeerStatus, Position
+from costage.protocol.api.store_api import PeerStatus, Position
 from costage.store import peers
 from costage.store.codec import encode_value
-from costage.store.disk_log import DiskLog
-from costage.store.follower import StateFollower
-from costage.store.log import LoggedState
-from costage.store.witnesses import evaluate_statuses
+from costage.store.log.deltas import LoggedState
+from costage.store.log.disk_log import DiskLog
+from costage.store.log.follower import StateFollower
+from costage.store.log.witnesses import evaluate_statuses
 
 
 async def test_minority_of_the_sites_does_not_confirm_the_latest_delta(monkeypatch):
@@ -76,7 +76,7 @@ async def test_head_of_etcd_confirms_no_state_that_lacks_a_delta_of_a_peer(tmp_p
     follower.etcd, follower._lease_check = Mock(read_keys=AsyncMock(return_value=reply)), AsyncMock(raft_term=2)
     statuses = {} if is_own else {Mock(): status}
     follower._build_status = AsyncMock(return_value=status if is_own else PeerStatus(Position(1, 1), True, 0))
-    monkeypatch.setattr("costage.store.follower.collect_latest_statuses", AsyncMock(return_value=statuses))
+    monkeypatch.setattr("costage.store.log.follower.collect_latest_statuses", AsyncMock(return_value=statuses))
     assert await follower._read_head() == Position(1, 2)
     with pytest.raises(UnavailableError, match="cannot confirm"):
         await follower.synchronize(0.1)

@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, MagicMock
 import msgspec
 import pytest
 
-from costage.store import member_check
+from costage.store.etcd import member_check
 
 
 @pytest.mark.parametrize(

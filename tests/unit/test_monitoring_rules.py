@@ -8,7 +8,7 @@ from costage.agent.monitoring.job_rates import JobRates
 from costage.agent.monitoring.problems import list_problems
 from costage.agent.monitoring.snapshot import Snapshot
 from costage.cli.main import run_command_line
-from costage.protocol.monitoring_api import WorkerTotals
+from costage.protocol.api.monitoring_api import WorkerTotals
 from tests.programs import require_programs
 
 HEALTHY_SERIES = {

@@ -3,7 +3,7 @@ import errno
 import pytest
 
 from costage.access.mount import nodes
-from costage.protocol.user_api import Entry
+from costage.protocol.api.user_api import Entry
 
 
 def test_table_discards_the_least_recently_used_file_that_is_not_open(monkeypatch):

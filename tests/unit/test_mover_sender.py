@@ -14,8 +14,8 @@ from costage.mover.send_process import SendService
 from costage.mover.send_rates import SendRates
 from costage.mover.sender import MIN_STREAMED_SIZE, Sender
 from costage.mover.spool import RecallSpool
-from costage.protocol.block import PieceKey
-from costage.protocol.mover_api import MoverOrders, RecallOrder
+from costage.protocol.api.mover_api import MoverOrders, RecallOrder
+from costage.protocol.block.frames import PieceKey
 from costage.tape.drive import TapeReadError, open_drive
 from costage.testbed.tape import ArchiveFile, TapeLibrary, build_tape_config
 from costage.testbed.tape_content import matches_content

@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from costage.blockserver.network.dispatcher import Dispatcher
-from costage.protocol.capabilities import Claims, RequestClass
+from costage.protocol.auth.capabilities import Claims, RequestClass
 
 RATE = 50e6
 REPLY_SIZE, INTERFACE_QUEUE_SIZE = 2**21, 10**6

@@ -9,8 +9,8 @@ import pytest
 
 from costage.model.records import Output
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
-from costage.store import output_index
-from costage.store.catalog import open_catalog
+from costage.store.catalog import output_index
+from costage.store.catalog.index import open_catalog
 from costage.store.codec import encode_value
 
 PATHS = [f"/outputs/{owner}/{job}/{name}" for owner in ("ada", "bö") for job in range(12) for name in ("a", "a/b", "z")]

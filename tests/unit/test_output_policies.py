@@ -6,15 +6,15 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from costage.broker.storage import expiry
+from costage.broker.names import expiry
 from costage.model.config import UserConfig
 from costage.model.errors import AccessDeniedError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
 from costage.model.records import UserPolicy
-from costage.protocol.admin_api import SetUserPolicy
-from costage.protocol.tape_api import ArchiveOutputs
-from costage.protocol.upload_api import CommitUpload, ReserveUpload, UploadSpec
-from costage.protocol.user_api import GetQuota, RemoveOutput, RenameOutput, SetShare
+from costage.protocol.api.admin_api import SetUserPolicy
+from costage.protocol.api.tape_api import ArchiveOutputs
+from costage.protocol.api.upload_api import CommitUpload, ReserveUpload, UploadSpec
+from costage.protocol.api.user_api import GetQuota, RemoveOutput, RenameOutput, SetShare
 from tests.unit.test_broker_storage import CHECKSUM, SERVICE, Cluster
 
 ADA, BOB = Identity("ada", groups=("/higgs",)), Identity("bob", groups=("higgs", "/cms/top"))

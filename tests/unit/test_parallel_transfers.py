@@ -10,7 +10,7 @@ from fsspec.callbacks import Callback
 
 from costage.access import filesystem
 from costage.model.errors import PathNotFoundError, QuotaExceededError, UnavailableError
-from costage.protocol.user_api import Entry
+from costage.protocol.api.user_api import Entry
 
 UPLOAD_DURATION = 0.2
 

@@ -14,7 +14,8 @@ from costage.model.checksums import DIGEST_SIZES, Hasher
 from costage.model.errors import ProtocolError, UsageError
 from costage.model.paths import normalize_path
 from costage.model.units import parse_duration, parse_rate, parse_size
-from costage.protocol import job_api, rpc_base, upload_api, user_api, worker_api
+from costage.protocol.api import job_api, upload_api, user_api, worker_api
+from costage.protocol.rpc import base as rpc_base
 
 fuzzing = settings(max_examples=300, deadline=None)
 

@@ -18,9 +18,9 @@ from costage.blockserver.disk.scheduler import DiskScheduler
 from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.blockserver.disk.writeback import Writeback
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
-from costage.protocol.block import DiskError, PieceKey
-from costage.protocol.block_admin import SmallPiece
-from costage.protocol.capabilities import RequestClass
+from costage.protocol.auth.capabilities import RequestClass
+from costage.protocol.block.frames import DiskError, PieceKey
+from costage.protocol.block.management import SmallPiece
 from tests.block_servers import create_block
 from tests.unit.test_piece_store import check_accounting, fail_calls, intercept_calls, write_blocks
 

@@ -19,7 +19,7 @@ from costage.blockserver.disk.store import PendingWrite, PieceStore
 from costage.model.errors import UsageError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import TAGS_SIZE
-from costage.protocol.block import DiskError, DiskFullError, PieceDeletedError, PieceKey
+from costage.protocol.block.frames import DiskError, DiskFullError, PieceDeletedError, PieceKey
 from tests.block_servers import create_block, flip_byte
 
 KEY = PieceKey(11, 1)

@@ -12,8 +12,8 @@ from costage.model.errors import PathNotFoundError
 from costage.model.jobs import TaskCompletion
 from costage.model.records import Output, Removal, SharedPaths, UserPolicy
 from costage.model.state import ClusterState
-from costage.protocol.read_lease_api import ReadLease
-from costage.protocol.store_api import Position
+from costage.protocol.api.read_lease_api import ReadLease
+from costage.protocol.api.store_api import Position
 from costage.store.read_leases import holder
 from costage.store.read_leases.scopes import find_changed_path
 

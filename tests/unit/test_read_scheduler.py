@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 
 from costage.blockserver.network.scheduler import SHORTAGE_DELAY, ReadScheduler
-from costage.protocol.capabilities import Claims, RequestClass
+from costage.protocol.auth.capabilities import Claims, RequestClass
 
 
 @pytest.mark.parametrize(("now", "expected"), [(10.0, "second"), (11.0 + 2 * SHORTAGE_DELAY, "first")])

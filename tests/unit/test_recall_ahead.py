@@ -6,8 +6,8 @@ from costage.agent.best_effort import MIN_RUN_LENGTH, RECALL_FACTOR, RecallPredi
 from costage.model.identity import Identity
 from costage.model.records import FileInfo
 from costage.model.state import ClusterState
-from costage.store.catalog import Catalog
-from costage.store.namespace import Namespace
+from costage.store.catalog.index import Catalog
+from costage.store.names.namespace import Namespace
 
 FILES = [FileInfo(index, f"/data/{index:03}", 1, index, "adler32:1", "T1", index) for index in range(300)]
 ALICE = Identity("alice")

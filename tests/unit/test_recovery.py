@@ -21,13 +21,13 @@ from costage.model.errors import (
 from costage.model.placement import derive_request_key
 from costage.model.records import PendingOutput, RemovedContent, ReplicaState, StateSource
 from costage.model.state import Change, ClusterState
-from costage.protocol.admin_api import FinishSalvage, SetDraining
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import InventoryPage, PieceInfo
-from costage.protocol.upload_api import ReserveUpload
-from costage.protocol.user_api import ListDirectory, RemoveOutput, RenameOutput
+from costage.protocol.api.admin_api import FinishSalvage, SetDraining
+from costage.protocol.api.upload_api import ReserveUpload
+from costage.protocol.api.user_api import ListDirectory, RemoveOutput, RenameOutput
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import InventoryPage, PieceInfo
 from costage.store.codec import decode_value, encode_value
-from costage.store.recovery import begin_recovery, includes_state
+from costage.store.log.recovery import begin_recovery, includes_state
 from tests.unit.test_broker_storage import LOST_TIMEOUT, PATH, SERVICE, USER, Cluster
 
 DIRECTORY = "/outputs/ada"

@@ -4,8 +4,8 @@ import pytest
 
 from costage.agent.storage import copies
 from costage.model.records import Replica, ReplicaState
-from costage.protocol.block_admin import CopyResult
-from costage.protocol.capabilities import RequestClass
+from costage.protocol.auth.capabilities import RequestClass
+from costage.protocol.block.management import CopyResult
 
 
 @pytest.mark.parametrize(("duration", "expected_count"), [(25.0, 1), (0.1, 5)])

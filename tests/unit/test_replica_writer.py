@@ -8,7 +8,7 @@ from costage.model.errors import IntegrityError, UnavailableError
 from costage.model.striping.codes import reconstruct_block
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, BLOCK_SIZES
-from costage.protocol.block import PieceKey
+from costage.protocol.block.frames import PieceKey
 from costage.transfer.write.pacer import SendPacer
 from costage.transfer.write.writer import CONNECTION_WINDOW, PREFETCH_BLOCK_COUNT, ReplicaWriter, StragglerSet
 from tests.block_servers import BlockServers, create_block, read_block, start_paused_proxy

@@ -6,16 +6,16 @@ import pkgutil
 
 import pytest
 
-import costage.protocol
-from costage.broker.request_guard import RECEIPT_RETENTION
+import costage.protocol.api
+from costage.broker.leader.request_guard import RECEIPT_RETENTION
 from costage.model.errors import ConflictError, OutcomeUnknownError, PathNotFoundError, SupersededError
 from costage.model.records import UserPolicy
-from costage.protocol.admin_api import ContinueDrain, SetDraining, SetUserPolicy
-from costage.protocol.conditions import REVISION_LIFETIME
-from costage.protocol.mover_api import MoverReport
-from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, GetRevision, list_request_types
-from costage.protocol.service_api import AgentReport
-from costage.protocol.user_api import ListDatasets, RegisterDataset, RemoveOutput, RemoveOutputs, RenameOutput
+from costage.protocol.api.admin_api import ContinueDrain, SetDraining, SetUserPolicy
+from costage.protocol.api.mover_api import MoverReport
+from costage.protocol.api.service_api import AgentReport
+from costage.protocol.api.user_api import ListDatasets, RegisterDataset, RemoveOutput, RemoveOutputs, RenameOutput
+from costage.protocol.rpc.base import BrokerRequest, ChangeRequest, GetRevision, list_request_types
+from costage.protocol.rpc.conditions import REVISION_LIFETIME
 from tests.unit.test_broker_storage import PATH, SERVICE, USER, Cluster
 
 UNGUARDED_REQUESTS = {
@@ -69,8 +69,8 @@ def fail_over(cluster):
 
 
 def test_every_request_type_is_guarded_or_has_a_stated_exemption():
-    names = [module.name for module in pkgutil.iter_modules(costage.protocol.__path__) if module.name.endswith("_api")]
-    request_types = list_request_types(*(importlib.import_module(f"costage.protocol.{name}") for name in names))
+    names = [module.name for module in pkgutil.iter_modules(costage.protocol.api.__path__)]
+    request_types = list_request_types(*(importlib.import_module(f"costage.protocol.api.{name}") for name in names))
     unguarded_names = {each.__name__ for each in request_types if not issubclass(each, BrokerRequest)}
     assert unguarded_names == set().union(*UNGUARDED_REQUESTS.values())
     change_types = [each for each in request_types if issubclass(each, ChangeRequest)]

@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 from costage.agent.readers import ReservationReaders
-from costage.protocol.worker_api import WatchReservation
+from costage.protocol.api.worker_api import WatchReservation
 
 
 async def test_restart_keeps_silent_processes_and_crashed_gateways_unconfirmed(tmp_path):

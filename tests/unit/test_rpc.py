@@ -18,14 +18,14 @@ from costage.model.errors import (
     UnavailableError,
 )
 from costage.model.identity import Identity
-from costage.protocol import rpc_base
+from costage.protocol.auth.pki import create_security_directory
+from costage.protocol.auth.tokens import TokenIssuer
 from costage.protocol.event_loop import create_event_loop
-from costage.protocol.pki import create_security_directory
-from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
-from costage.protocol.rpc_base import MAX_USER_REQUEST_SIZE, BrokerRequest, Request, list_request_types
-from costage.protocol.rpc_server import RpcServer
-from costage.protocol.rpc_sync import RpcClient
-from costage.protocol.tokens import TokenIssuer
+from costage.protocol.rpc import base as rpc_base
+from costage.protocol.rpc.async_client import AsyncRpcClient, BrokerClient
+from costage.protocol.rpc.base import MAX_USER_REQUEST_SIZE, BrokerRequest, Request, list_request_types
+from costage.protocol.rpc.server import RpcServer
+from costage.protocol.rpc.sync_client import RpcClient
 
 CONNECTION_COUNT = 32
 

@@ -4,9 +4,9 @@ import os
 import pytest
 
 from costage.model.state import ClusterState
-from costage.store.catalog import Catalog
+from costage.store.catalog.index import Catalog
+from costage.store.catalog.segment_store import SegmentStore
 from costage.store.peers import PeerClient
-from costage.store.segment_store import SegmentStore
 
 
 @pytest.fixture

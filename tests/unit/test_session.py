@@ -10,10 +10,10 @@ from costage.client.session import Session
 from costage.model import config
 from costage.model.errors import AuthenticationError, UnavailableError
 from costage.model.identity import Identity
-from costage.protocol.pki import create_security_directory
-from costage.protocol.rpc_base import Request
-from costage.protocol.rpc_server import RpcServer
-from costage.protocol.tokens import TokenIssuer
+from costage.protocol.auth.pki import create_security_directory
+from costage.protocol.auth.tokens import TokenIssuer
+from costage.protocol.rpc.base import Request
+from costage.protocol.rpc.server import RpcServer
 
 SITES = ("far", "near", "local")
 

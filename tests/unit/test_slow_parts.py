@@ -6,13 +6,13 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from costage.broker.election import Election
+from costage.broker.leader.election import Election
 from costage.model.disk_monitor import parse_counters, record_counters
 from costage.model.errors import AuthenticationError, NotLeaderError
 from costage.model.progress import MIN_RECOVERY_TIME, ProgressMonitor
-from costage.protocol.admin_api import GetClusterStatus
-from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.upload_api import ReserveUpload
+from costage.protocol.api.admin_api import GetClusterStatus
+from costage.protocol.api.upload_api import ReserveUpload
+from costage.protocol.rpc.async_client import BrokerClient
 from tests.unit.test_broker_storage import LOST_TIMEOUT, SERVICE, Cluster
 
 STEP = 0.02

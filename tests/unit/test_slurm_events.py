@@ -7,8 +7,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from costage.agent.compute import batch, slurm
-from costage.agent.compute.backend import Allocation, PilotGroup, PilotRequest
+from costage.agent.compute.backends import batch, slurm
+from costage.agent.compute.backends.base import Allocation, PilotGroup, PilotRequest
 
 TICKET = '{"secret": "it\'s secret"}'
 

@@ -13,7 +13,7 @@ from costage.blockserver.network import decoder
 from costage.model.errors import AccessDeniedError, ProtocolError, UnavailableError
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
-from costage.protocol.block import Decoding, Operation, PieceKey, encode_extents
+from costage.protocol.block.frames import Decoding, Operation, PieceKey, encode_extents
 from costage.transfer.read.parts import WHOLE_BLOCK, Read
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile, SourceReplica

@@ -12,7 +12,7 @@ from costage.model.config import TapeConfig
 from costage.model.records import ClusterMap, FileInfo
 from costage.mover import messages
 from costage.mover.scheduler import DriveScheduler
-from costage.protocol.mover_api import MoverOrders, RecallOrder
+from costage.protocol.api.mover_api import MoverOrders, RecallOrder
 from costage.tape import staging
 from costage.tape.drive import DriveFailedError, FileUnavailableError, TapeFile
 from costage.tape.staging import LibraryOptions, StagedFile, StageQueue

@@ -15,7 +15,7 @@ from costage.model.config import split_address
 from costage.model.errors import UnavailableError
 from costage.model.striping.domains import build_layout
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.block import PieceDeletedError, PieceKey
+from costage.protocol.block.frames import PieceDeletedError, PieceKey
 from costage.transfer import connection
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile, SourceReplica

@@ -15,8 +15,8 @@ from costage.client.transfers import map_in_threads
 from costage.client.wait_recorder import Wait, WaitRecorder
 from costage.model.errors import JobNotFoundError, ReservationRevokedError
 from costage.model.jobs import NoticeKind, RevokePolicy
+from costage.protocol.api.worker_api import ReportNotice, Reservation
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
-from costage.protocol.worker_api import ReportNotice, Reservation
 from costage.testbed import wait_until
 
 RATE = 50e6

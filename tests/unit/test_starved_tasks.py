@@ -5,7 +5,7 @@ import pytest
 from costage.agent.compute.tracker import Attempt, JobTracker, StopWorkers
 from costage.model.jobs import JobState, Notice, NoticeKind, RevokePolicy
 from costage.model.state import ClusterState
-from costage.protocol.pilot_api import ShareResult
+from costage.protocol.api.pilot_api import ShareResult
 
 
 def create_tracker(task_count, max_width):

@@ -7,7 +7,7 @@ import pytest
 
 from costage.agent.monitoring import page
 from costage.model.jobs import JobKind, JobState, Notice, NoticeKind, WorkerUsage
-from costage.protocol.job_api import JobView
+from costage.protocol.api.job_api import JobView
 
 REVOCATION = Notice(NoticeKind.REVOKED, "disks", "3 of 4 disks at east have failed")
 

@@ -7,9 +7,9 @@ from unittest.mock import Mock
 
 from costage.client.starvation import Cause
 from costage.model.jobs import RevokePolicy
-from costage.protocol.pilot_api import Share
-from costage.protocol.worker_api import Reservation
-from costage.worker.meter import SupervisorMeter
+from costage.protocol.api.pilot_api import Share
+from costage.protocol.api.worker_api import Reservation
+from costage.worker.metering.meter import SupervisorMeter
 
 BUSY_PROGRAM = """
 import sys, time

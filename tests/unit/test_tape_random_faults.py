@@ -10,7 +10,7 @@ import pytest
 from costage.model.config import TapeConfig
 from costage.model.records import FileInfo
 from costage.mover.spool import RecallSpool, convert_to_tape_file
-from costage.protocol import pki
+from costage.protocol.auth import pki
 from costage.tape.drive import (
     CHUNK_SIZE,
     MAX_READ_COUNT,

@@ -7,7 +7,7 @@ import pytest
 
 from costage.model.config import TapeConfig
 from costage.model.errors import UsageError
-from costage.protocol import pki
+from costage.protocol.auth import pki
 from costage.tape import staging
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError, TapeFile, TapeReadError, open_drive
 from costage.testbed import wait_until

@@ -13,8 +13,8 @@ from costage.model.records import ClusterMap, FileInfo
 from costage.mover import messages
 from costage.mover.scheduler import DriveScheduler
 from costage.mover.tape_writer import execute_order, verify_chunks
-from costage.protocol import pki
-from costage.protocol.mover_api import MoverOrders, WriteOrder, WriteResult
+from costage.protocol.api.mover_api import MoverOrders, WriteOrder, WriteResult
+from costage.protocol.auth import pki
 from costage.tape.drive import CHUNK_SIZE, open_drive
 from costage.testbed.tape_content import generate_content
 from tests.tape_rest_server import TapeRestServer

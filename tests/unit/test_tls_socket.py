@@ -3,8 +3,8 @@ import ssl
 
 import pytest
 
-from costage.protocol import tls
-from costage.protocol.tls_socket import TlsSocket, create_bulk_server_context
+from costage.protocol.auth import tls
+from costage.protocol.auth.tls_socket import TlsSocket, create_bulk_server_context
 from tests.block_servers import BlockServers
 
 

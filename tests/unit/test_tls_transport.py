@@ -11,9 +11,9 @@ import pytest
 
 from costage.access.gateway import tls_transport
 from costage.model.errors import IntegrityError
-from costage.protocol.pki import create_security_directory
-from costage.protocol.tls import create_client_context
-from costage.protocol.tls_socket import create_bulk_server_context
+from costage.protocol.auth.pki import create_security_directory
+from costage.protocol.auth.tls import create_client_context
+from costage.protocol.auth.tls_socket import create_bulk_server_context
 
 CONTENT = random.Random(0).randbytes(2**21)
 """Larger than the buffers of a socket pair."""

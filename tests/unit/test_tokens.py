@@ -12,9 +12,9 @@ from hypothesis import strategies as st
 
 from costage.model.errors import AccessDeniedError, AuthenticationError
 from costage.model.identity import Identity
-from costage.protocol.pki import create_security_directory
-from costage.protocol.token_discovery import discover_token
-from costage.protocol.tokens import ANY_AUDIENCE, TokenIssuer, TokenVerifier
+from costage.protocol.auth.pki import create_security_directory
+from costage.protocol.auth.token_discovery import discover_token
+from costage.protocol.auth.tokens import ANY_AUDIENCE, TokenIssuer, TokenVerifier
 
 EXTERNAL_ISSUER = "https://issuer.example"
 JSON_VALUES = st.recursive(

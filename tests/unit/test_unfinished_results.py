@@ -5,7 +5,7 @@ import pytest
 from costage.client.job_spec import build_job_spec
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.model.state import ClusterState
-from costage.store.job_outputs import JobOutputs
+from costage.store.names.job_outputs import JobOutputs
 
 
 @pytest.mark.parametrize(("state", "expected_ids"), [(JobState.QUEUED, []), (JobState.FAILED, [2])])

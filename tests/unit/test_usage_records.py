@@ -7,8 +7,8 @@ from costage.agent.monitoring import usage_store
 from costage.agent.monitoring.usage_store import DAY, RETAINED_DAY_COUNT, UsageStore
 from costage.blockserver.network import read_counts
 from costage.model.errors import UnavailableError
-from costage.protocol.capabilities import Claims
-from costage.protocol.usage_api import FileUsage, UserUsage
+from costage.protocol.api.usage_api import FileUsage, UserUsage
+from costage.protocol.auth.capabilities import Claims
 
 READ = FileUsage(DAY + 1.0, "read", "ada", None, "/data/a", 7, 100)
 SAVE = replace(READ, action="save", job_id=3)

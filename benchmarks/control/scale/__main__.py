@@ -18,7 +18,7 @@ from benchmarks.control.scale.initial_state import SITES, Scale, create_catalog
 from benchmarks.control.scale.setup import add_scale_options, build_scale, build_topology, print_durations, seed_state
 from costage.model import records
 from costage.model.units import format_size
-from costage.protocol.admin_api import GetClusterStatus
+from costage.protocol.api.admin_api import GetClusterStatus
 from costage.testbed import Testbed, wait_until
 
 

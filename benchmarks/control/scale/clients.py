@@ -27,9 +27,10 @@ from costage.model.config import ClusterConfig
 from costage.model.errors import SupersededError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec, JobState
-from costage.protocol import job_api, rpc_base, user_api, worker_api
-from costage.protocol.tls import create_client_context
-from costage.protocol.tokens import TokenIssuer
+from costage.protocol.api import job_api, user_api, worker_api
+from costage.protocol.auth.tls import create_client_context
+from costage.protocol.auth.tokens import TokenIssuer
+from costage.protocol.rpc import base as rpc_base
 
 BURST_DURATION = 10.0
 COLD_FRACTION = 0.1

@@ -16,12 +16,14 @@ from costage.model.errors import UnavailableError
 from costage.model.records import Server
 from costage.model.state import ClusterState
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol import block, block_admin, log_archive
-from costage.protocol.block import PieceKey
-from costage.protocol.capabilities import load_authority
-from costage.protocol.mover_api import MoverReport, RecallResult
-from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.tls import create_client_context, create_server_context
+from costage.protocol.api.mover_api import MoverReport, RecallResult
+from costage.protocol.auth.capabilities import load_authority
+from costage.protocol.auth.tls import create_client_context, create_server_context
+from costage.protocol.block import frames as block
+from costage.protocol.block import log_archive
+from costage.protocol.block import management as block_admin
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.rpc.async_client import BrokerClient
 from costage.store.peers import connect_peers
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool

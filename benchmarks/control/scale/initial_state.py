@@ -23,14 +23,14 @@ from costage.model.records import FileInfo, Removal, Replica, ReplicaState, Serv
 from costage.model.segments import CatalogSegment, Segment
 from costage.model.state import ClusterState
 from costage.model.striping.domains import build_layout, divide_servers
-from costage.store.catalog import Catalog, open_catalog
+from costage.store.catalog.index import Catalog, open_catalog
+from costage.store.catalog.segment_store import SegmentStore, compute_segment_id
 from costage.store.codec import encode_value
 from costage.store.database import get_mirror_path, remove_database
-from costage.store.etcd import EtcdClient
-from costage.store.log import LoggedState, read_log_status
-from costage.store.log_writer import LogWriter
+from costage.store.etcd.client import EtcdClient
+from costage.store.log.deltas import LoggedState, read_log_status
+from costage.store.log.writer import LogWriter
 from costage.store.peers import PeerClient
-from costage.store.segment_store import SegmentStore, compute_segment_id
 
 SITES = tuple(f"site{index}" for index in range(8))
 WORKERS_PER_JOB = 40

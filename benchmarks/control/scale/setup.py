@@ -20,7 +20,7 @@ from benchmarks.control.scale.initial_state import (
 )
 from costage.model import records
 from costage.model.config import ClusterConfig
-from costage.store.etcd import connect_etcd
+from costage.store.etcd.client import connect_etcd
 from costage.testbed import LinkConditions, Server, Site, Tape, Topology, User
 
 

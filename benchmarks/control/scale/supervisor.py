@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 
 from costage.model.jobs import WorkerUsage
-from costage.protocol import pilot_api as api
-from costage.protocol.worker_api import Reservation
+from costage.protocol.api import pilot_api as api
+from costage.protocol.api.worker_api import Reservation
 from costage.worker.pilot.link import AgentLink
 
 MEAN_TASK_DURATION = 26.0

@@ -1,6 +1,6 @@
 """File attributes that the mount and the gateway derive from an entry."""
 
-from costage.protocol.user_api import Entry
+from costage.protocol.api.user_api import Entry
 
 _DEFAULT_MODIFICATION_TIME = 946684800.0
 """2000-01-01, for entries without a time. Synchronization tools need a constant one, and tar warns about 0."""

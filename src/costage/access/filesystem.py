@@ -54,7 +54,7 @@ from costage.model.errors import (
 )
 from costage.model.paths import OUTPUT_ROOT, URL_PREFIX, is_job_directory, is_output_path, is_within, normalize_path
 from costage.model.patterns import may_select_path
-from costage.protocol.user_api import MAX_LISTED_LEVEL_COUNT, Entry, ListDirectory, ListLevels
+from costage.protocol.api.user_api import MAX_LISTED_LEVEL_COUNT, Entry, ListDirectory, ListLevels
 
 MAX_TRACKED_FILE_COUNT = 100_000
 

@@ -11,12 +11,12 @@ from costage.model.attempts import is_attempt_running, require_running_attempt
 from costage.model.errors import ConflictError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.paths import normalize_path
-from costage.protocol.job_api import CancelJobs, JobView
-from costage.protocol.rpc_base import BrokerRequest, Request
-from costage.protocol.rpc_server import RequestHandler
-from costage.protocol.upload_api import FinishTask
-from costage.protocol.user_api import LocateFiles, StatPath
-from costage.store.follower import StateFollower
+from costage.protocol.api.job_api import CancelJobs, JobView
+from costage.protocol.api.upload_api import FinishTask
+from costage.protocol.api.user_api import LocateFiles, StatPath
+from costage.protocol.rpc.base import BrokerRequest, Request
+from costage.protocol.rpc.server import RequestHandler
+from costage.store.log.follower import StateFollower
 
 
 class AttemptGate:

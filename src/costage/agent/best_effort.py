@@ -14,9 +14,9 @@ from costage.model.config import ClusterConfig
 from costage.model.errors import CostageError
 from costage.model.identity import Identity
 from costage.model.records import FileInfo
-from costage.protocol.stage_api import StageFiles, StagingEstimate
-from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, ListDirectory
-from costage.store.namespace import Namespace
+from costage.protocol.api.stage_api import StageFiles, StagingEstimate
+from costage.protocol.api.user_api import MAX_LOCATE_PATH_COUNT, ListDirectory
+from costage.store.names.namespace import Namespace
 
 MIN_RUN_LENGTH = 4
 RECALL_FACTOR = 4

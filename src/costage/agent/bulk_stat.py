@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
-from costage.protocol.user_api import MAX_STAT_PATH_COUNT, STAT_ERRORS, Entry, StatPath, StatPaths, StatResult
+from costage.protocol.api.user_api import MAX_STAT_PATH_COUNT, STAT_ERRORS, Entry, StatPath, StatPaths, StatResult
 
 _CONCURRENT_COUNT = 250
 """These lookups share a round trip to the broker, and delay the agent's other requests."""

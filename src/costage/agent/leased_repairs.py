@@ -6,8 +6,8 @@ from costage.model.records import Replica, ServerState
 from costage.model.state import ClusterState
 from costage.model.striping.geometry import Layout
 from costage.model.striping.health import Holding, is_recoverable, map_expected_blocks
-from costage.protocol.block_admin import CopyFile, CopyReplica, CopyServer
-from costage.protocol.capabilities import RequestClass
+from costage.protocol.auth.capabilities import RequestClass
+from costage.protocol.block.management import CopyFile, CopyReplica, CopyServer
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 

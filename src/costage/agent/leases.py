@@ -20,16 +20,16 @@ from costage.model.records import FileInfo, Replica, ReplicaState, Server, Serve
 from costage.model.state import Change
 from costage.model.striping.bulk import compute_cell_sizes
 from costage.model.striping.geometry import Layout
-from costage.protocol.capabilities import CapabilityAuthority, Claims
-from costage.protocol.service_api import ReplicaKey
-from costage.protocol.user_api import (
+from costage.protocol.api.service_api import ReplicaKey
+from costage.protocol.api.user_api import (
     LEASE_RENEWAL_INTERVAL,
     MAX_LEASE_COUNT,
     ListLeases,
     OutputLease,
     RenewLeases,
 )
-from costage.store.follower import StateFollower
+from costage.protocol.auth.capabilities import CapabilityAuthority, Claims
+from costage.store.log.follower import StateFollower
 from costage.transfer.pool import ConnectionPool
 
 RENEWAL_TIMEOUT = 5 * LEASE_RENEWAL_INTERVAL

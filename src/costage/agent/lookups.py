@@ -36,12 +36,9 @@ from costage.model.records import (
 )
 from costage.model.state import Change
 from costage.model.striping.geometry import Layout
-from costage.protocol.capabilities import CapabilityAuthority
-from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.rpc_server import current_token
-from costage.protocol.stage_api import StageFiles, StagingEstimate
-from costage.protocol.upload_api import CheckOutputName
-from costage.protocol.user_api import (
+from costage.protocol.api.stage_api import StageFiles, StagingEstimate
+from costage.protocol.api.upload_api import CheckOutputName
+from costage.protocol.api.user_api import (
     MAX_LOCATE_PATH_COUNT,
     Entry,
     GetArchiveVersion,
@@ -56,10 +53,13 @@ from costage.protocol.user_api import (
     StatPath,
     describe_lost_output,
 )
-from costage.store.access import add_granted_paths
-from costage.store.follower import StateFollower
-from costage.store.job_outputs import require_unchanged_inputs
-from costage.store.output_names import check_output_name
+from costage.protocol.auth.capabilities import CapabilityAuthority
+from costage.protocol.rpc.async_client import BrokerClient
+from costage.protocol.rpc.server import current_token
+from costage.store.log.follower import StateFollower
+from costage.store.names.access import add_granted_paths
+from costage.store.names.job_outputs import require_unchanged_inputs
+from costage.store.names.output_names import check_output_name
 from costage.store.read_leases.scopes import ARCHIVE_SCOPE
 
 PEER_TIMEOUT = 1.5

@@ -8,10 +8,10 @@ from collections.abc import AsyncIterator, Collection
 from costage.agent.wakeups import wait_for_event
 from costage.model.errors import CostageError, UnavailableError
 from costage.model.state import Change
-from costage.protocol.read_lease_api import READ_LEASE_DURATION, RenewReadLease
-from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.rpc_sync import get_boot_time
-from costage.store.follower import StateFollower
+from costage.protocol.api.read_lease_api import READ_LEASE_DURATION, RenewReadLease
+from costage.protocol.rpc.async_client import BrokerClient
+from costage.protocol.rpc.sync_client import get_boot_time
+from costage.store.log.follower import StateFollower
 from costage.store.read_leases.holder import RENEWAL_INTERVAL, ReadLeaseHolder
 from costage.store.read_leases.scopes import ARCHIVE_SCOPE, find_changed_path, get_scope
 

@@ -13,7 +13,7 @@ import msgspec
 from costage.model.durable import create_directory, sync_directory
 from costage.model.jobs import JobPlan
 from costage.model.state import Change, ClusterState
-from costage.protocol.worker_api import ReaderState, WatchReservation
+from costage.protocol.api.worker_api import ReaderState, WatchReservation
 
 RENEWAL_TIMEOUT = 5.0
 """A process sends its next watch request as soon as it has a reply, or exits and so closes its connection."""

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from costage.agent.wakeups import wait_for_event
 from costage.model.errors import CostageError
 from costage.model.state import ClusterState
-from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.service_api import REPORT_INTERVAL, AgentReply, AgentReport
+from costage.protocol.api.service_api import REPORT_INTERVAL, AgentReply, AgentReport
+from costage.protocol.rpc.async_client import BrokerClient
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 

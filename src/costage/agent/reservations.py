@@ -14,8 +14,8 @@ from costage.model.paths import is_output_path
 from costage.model.records import FileInfo, Server
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout
-from costage.protocol.capabilities import Claims, RequestClass
-from costage.protocol.worker_api import Reservation
+from costage.protocol.api.worker_api import Reservation
+from costage.protocol.auth.capabilities import Claims, RequestClass
 
 CAPABILITY_LIFETIME = 3600.0
 # Capabilities issued within one step are equal, so a client need not authenticate again after each lookup.

@@ -34,19 +34,19 @@ from costage.model.errors import UnavailableError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState
 from costage.model.records import Output
-from costage.protocol import admin_api, job_api, stage_api, tape_api, upload_api, usage_api, user_api
-from costage.protocol.capabilities import RequestClass, load_authority
-from costage.protocol.conditions import Revision
-from costage.protocol.monitoring_api import GetHealth, GetSiteTelemetry
-from costage.protocol.mover_api import AllocateSendRates
-from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.rpc_base import BrokerRequest, GetIdentity, GetRevision, ReplyT, Request, list_request_types
-from costage.protocol.rpc_server import RequestHandler, RpcServer, current_token
-from costage.protocol.service_api import AgentReply, AgentReport
-from costage.protocol.tls import create_client_context
-from costage.protocol.tokens import TokenIssuer
-from costage.protocol.worker_api import WatchReservation
-from costage.store.follower import StateFollower
+from costage.protocol.api import admin_api, job_api, stage_api, tape_api, upload_api, usage_api, user_api
+from costage.protocol.api.monitoring_api import GetHealth, GetSiteTelemetry
+from costage.protocol.api.mover_api import AllocateSendRates
+from costage.protocol.api.service_api import AgentReply, AgentReport
+from costage.protocol.api.worker_api import WatchReservation
+from costage.protocol.auth.capabilities import RequestClass, load_authority
+from costage.protocol.auth.tls import create_client_context
+from costage.protocol.auth.tokens import TokenIssuer
+from costage.protocol.rpc.async_client import BrokerClient
+from costage.protocol.rpc.base import BrokerRequest, GetIdentity, GetRevision, ReplyT, Request, list_request_types
+from costage.protocol.rpc.conditions import Revision
+from costage.protocol.rpc.server import RequestHandler, RpcServer, current_token
+from costage.store.log.follower import StateFollower
 from costage.transfer.pool import ConnectionPool
 
 FORWARD_TIMEOUT = 5.5

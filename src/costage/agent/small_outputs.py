@@ -27,13 +27,13 @@ from costage.model.placement import ServerIndex, derive_request_key
 from costage.model.striping.codes import compute_parities
 from costage.model.striping.geometry import count_blocks, get_block_extent
 from costage.model.striping.tags import TaggedBlock, tag_block
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import SmallPiece
-from costage.protocol.capabilities import load_cluster_keys
-from costage.protocol.conditions import Revision
-from costage.protocol.upload_api import CommitUpload, check_inline_size
-from costage.store.follower import StateFollower
-from costage.store.output_names import check_output_name
+from costage.protocol.api.upload_api import CommitUpload, check_inline_size
+from costage.protocol.auth.capabilities import load_cluster_keys
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import SmallPiece
+from costage.protocol.rpc.conditions import Revision
+from costage.store.log.follower import StateFollower
+from costage.store.names.output_names import check_output_name
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 

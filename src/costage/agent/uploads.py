@@ -21,8 +21,7 @@ from costage.model.records import (
     ReplicaState,
     UploadManifest,
 )
-from costage.protocol.capabilities import Claims, RequestClass, load_authority, load_cluster_keys
-from costage.protocol.upload_api import (
+from costage.protocol.api.upload_api import (
     CommitUpload,
     OpenUpload,
     ReserveUpload,
@@ -30,7 +29,8 @@ from costage.protocol.upload_api import (
     UploadSpec,
     UploadTicket,
 )
-from costage.store.follower import StateFollower
+from costage.protocol.auth.capabilities import Claims, RequestClass, load_authority, load_cluster_keys
+from costage.store.log.follower import StateFollower
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.write.writer import cancel_tasks

@@ -21,8 +21,9 @@ from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import BLOCK_SIZE, count_blocks
 from costage.model.striping.health import DECODING_DISTANCE
 from costage.model.striping.tags import TaggedBlock
-from costage.protocol.block import PieceKey, ServerBusyError
-from costage.protocol.block_admin import (
+from costage.protocol.auth.capabilities import CapabilityAuthority, RequestClass
+from costage.protocol.block.frames import PieceKey, ServerBusyError
+from costage.protocol.block.management import (
     MAX_UNDIVIDED_COPY_SIZE,
     CopyFile,
     CopyResult,
@@ -30,7 +31,6 @@ from costage.protocol.block_admin import (
     FetchPiece,
     PieceInfo,
 )
-from costage.protocol.capabilities import CapabilityAuthority, RequestClass
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.reader import BlockReader

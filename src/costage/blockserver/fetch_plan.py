@@ -7,8 +7,8 @@ from collections.abc import Callable
 
 from costage.model.errors import UnavailableError
 from costage.model.striping.health import Holding, is_recoverable
-from costage.protocol.block import SLOW_RATE_FRACTION, PieceKey
-from costage.protocol.block_admin import CopyFile, CopyServer, FetchPiece, SourceRun
+from costage.protocol.block.frames import SLOW_RATE_FRACTION, PieceKey
+from costage.protocol.block.management import CopyFile, CopyServer, FetchPiece, SourceRun
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.write.writer import cancel_tasks

@@ -12,9 +12,9 @@ from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.store import PendingWrite
 from costage.model.errors import CostageError, IntegrityError
 from costage.model.striping.tags import TaggedBlock, verify_block
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import FetchPiece, SourceRun
-from costage.protocol.capabilities import Claims, RequestClass
+from costage.protocol.auth.capabilities import Claims, RequestClass
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import FetchPiece, SourceRun
 from costage.transfer.connection import PendingRequest, wait_while_receiving
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.token_bucket import TokenBucket

@@ -1,4 +1,4 @@
-"""Answers the management requests of `costage.protocol.block_admin`."""
+"""Answers the management requests of `costage.protocol.block.management`."""
 
 import asyncio
 import contextlib
@@ -18,9 +18,10 @@ from costage.blockserver.network.scheduler import RESERVED_FACTOR
 from costage.model.errors import ProtocolError, SupersededError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.versions import OWN_RELEASE
-from costage.protocol import block_admin
-from costage.protocol.block import MAX_MESSAGE_SIZE, DiskError, PieceKey
-from costage.protocol.block_admin import (
+from costage.protocol.block import management as block_admin
+from costage.protocol.block.frames import MAX_MESSAGE_SIZE, DiskError, PieceKey
+from costage.protocol.block.log_archive import ArchiveRequest
+from costage.protocol.block.management import (
     MAX_PIECES_PER_REQUEST,
     InventoryPage,
     JobLimits,
@@ -28,8 +29,7 @@ from costage.protocol.block_admin import (
     PieceInfo,
     ServerStatus,
 )
-from costage.protocol.conditions import ChangeTracker, Condition, Revision
-from costage.protocol.log_archive import ArchiveRequest
+from costage.protocol.rpc.conditions import ChangeTracker, Condition, Revision
 
 _logger = logging.getLogger(__name__)
 _Request = block_admin.ManagementRequest | block_admin.TakeReadCounts

@@ -6,10 +6,10 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from costage.broker.leader.timers import SILENCE_TIMEOUT as SILENCE_TIMEOUT
+from costage.broker.leader.timers import TimerTable
 from costage.broker.storage.output_reservations import OutputReservations
 from costage.broker.storage.space import SpaceLedger
-from costage.broker.timers import SILENCE_TIMEOUT as SILENCE_TIMEOUT
-from costage.broker.timers import TimerTable
 from costage.model.config import ClusterConfig
 from costage.model.identity import Identity
 from costage.model.jobs import Job
@@ -25,10 +25,10 @@ from costage.model.records import (
 )
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout
-from costage.protocol.service_api import AgentReport
-from costage.store.access import add_granted_paths
-from costage.store.environments import EnvironmentCipher
-from costage.store.namespace import Namespace
+from costage.protocol.api.service_api import AgentReport
+from costage.store.log.environments import EnvironmentCipher
+from costage.store.names.access import add_granted_paths
+from costage.store.names.namespace import Namespace
 
 _MAX_SPACE_REQUEST_COUNT = 1000
 _CHANGE_DECODER = msgspec.msgpack.Decoder(Change)

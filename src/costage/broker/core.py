@@ -7,33 +7,31 @@ from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
-from costage.broker.cluster_version import check_request_version, set_cluster_version
 from costage.broker.context import Handlers
-from costage.broker.file_locks import FileLocks
 from costage.broker.indexes import StateIndexes
 from costage.broker.job_progress import JobProgressViews
+from costage.broker.leader.cluster_version import check_request_version, set_cluster_version
+from costage.broker.leader.request_guard import RequestGuard
+from costage.broker.names.expiry import OutputExpiry
+from costage.broker.names.file_locks import FileLocks
+from costage.broker.names.outputs import OutputNames
+from costage.broker.names.quotas import get_quota
+from costage.broker.names.sharing import OutputSharing
 from costage.broker.overview import OverviewBuilder
 from costage.broker.recovery.unknown_outputs import finish_salvage
-from costage.broker.request_guard import RequestGuard
-from costage.broker.scheduler import Scheduler
 from costage.broker.storage.deputies import DeputyTable
 from costage.broker.storage.draining import DrainMonitor
 from costage.broker.storage.durability import OutputRepairer
-from costage.broker.storage.expiry import OutputExpiry
 from costage.broker.storage.layouts import LayoutManager
 from costage.broker.storage.maintenance import MaintenanceTable
 from costage.broker.storage.migration import LayoutMigrator
-from costage.broker.storage.outputs import OutputNames
-from costage.broker.storage.quotas import get_quota
 from costage.broker.storage.replicas import ReplicaTracker
 from costage.broker.storage.restriping import RestripeManager
 from costage.broker.storage.servers import ServerMonitor
-from costage.broker.storage.sharing import OutputSharing
 from costage.broker.storage.small_outputs import list_full_sites
 from costage.broker.storage.uploads import UploadManager
 from costage.broker.tape.catalog_changes import CatalogChanges
 from costage.broker.tape.failures import RecallFailures
-from costage.broker.tape.seal_waits import SealWaits
 from costage.broker.tape.write_dispatch import WriteDispatcher
 from costage.broker.tape.write_requests import WriteRequests
 from costage.broker.tape.write_table import WriteTable
@@ -44,7 +42,7 @@ from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.model.records import Removal, UserPolicy
 from costage.model.state import Change, ClusterState
-from costage.protocol.admin_api import (
+from costage.protocol.api.admin_api import (
     ClusterStatus,
     ContinueDrain,
     FinishSalvage,
@@ -56,13 +54,15 @@ from costage.protocol.admin_api import (
     SetUserPolicy,
     SiteStatus,
 )
-from costage.protocol.monitoring_api import GetOverview
-from costage.protocol.mover_api import MoverOrders, MoverReport
-from costage.protocol.rpc_base import BrokerRequest, GetRevision
-from costage.protocol.service_api import AgentReply, AgentReport
-from costage.protocol.user_api import GetQuota, UpdateLocks
-from costage.store.environments import EnvironmentCipher
-from costage.store.namespace import Namespace
+from costage.protocol.api.monitoring_api import GetOverview
+from costage.protocol.api.mover_api import MoverOrders, MoverReport
+from costage.protocol.api.service_api import AgentReply, AgentReport
+from costage.protocol.api.user_api import GetQuota, UpdateLocks
+from costage.protocol.rpc.base import BrokerRequest, GetRevision
+from costage.scheduler.scheduler import Scheduler
+from costage.scheduler.tape.seal_waits import SealWaits
+from costage.store.log.environments import EnvironmentCipher
+from costage.store.names.namespace import Namespace
 
 ReplyT = TypeVar("ReplyT")
 

@@ -6,16 +6,16 @@ import math
 
 from msgspec.structs import replace
 
-from costage.broker.core_runner import CoreRunner
+from costage.broker.leader.core_runner import CoreRunner
 from costage.broker.snapshots import remove_unused_snapshots
 from costage.model.errors import IntegrityError, UnavailableError
 from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.segments import Archival, CatalogSegment, Purge, Segment, SegmentKind
 from costage.model.state import Change
 from costage.store.codec import decode_value
-from costage.store.environments import get_environment_key, may_run_again, parse_job_id, scan_environments
-from costage.store.etcd import CompactedError
-from costage.store.log_writer import LogWriter
+from costage.store.etcd.client import CompactedError
+from costage.store.log.environments import get_environment_key, may_run_again, parse_job_id, scan_environments
+from costage.store.log.writer import LogWriter
 
 _CHECK_INTERVAL = 0.5
 _FULL_CHECK_INTERVAL = 3600.0

@@ -2,16 +2,16 @@
 
 import contextlib
 
-from costage.broker.cache.replica_index import ReplicaColumns
-from costage.broker.cache.waiting_files import WaitingFiles
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.inputs import JobInputs
-from costage.broker.tape.queue import TapeQueue
 from costage.model.config import ClusterConfig
 from costage.model.errors import UnavailableError
 from costage.model.jobs import Job, JobStatus
 from costage.model.state import Change, ClusterState
-from costage.store.namespace import Namespace
+from costage.scheduler.cache.replica_index import ReplicaColumns
+from costage.scheduler.cache.waiting_files import WaitingFiles
+from costage.scheduler.tape.queue import TapeQueue
+from costage.store.names.namespace import Namespace
 
 
 class StateIndexes:

@@ -19,8 +19,8 @@ from costage.model.jobs import (
     merge_usages,
 )
 from costage.model.units import format_rate, format_size
-from costage.protocol.job_api import GetJob, JobView, ListJobs
-from costage.protocol.service_api import AgentReport, JobReport
+from costage.protocol.api.job_api import GetJob, JobView, ListJobs
+from costage.protocol.api.service_api import AgentReport, JobReport
 
 _RATE_MARGIN, _TIME_MARGIN, _MEMORY_MARGIN = 1.2, 1.5, 1.25
 

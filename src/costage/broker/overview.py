@@ -5,18 +5,25 @@ from collections.abc import Callable
 
 import numpy as np
 
-from costage.broker.cache.replica_index import Booleans
 from costage.broker.indexes import StateIndexes
 from costage.broker.jobs.inputs import JobInput
+from costage.broker.leader.timers import SILENCE_TIMEOUT
 from costage.broker.storage.durability import OutputRepairer, get_output_allowance
 from costage.broker.storage.maintenance import count_unreadable_replicas
-from costage.broker.timers import SILENCE_TIMEOUT
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState, JobStatus
 from costage.model.records import RecallCompletion
 from costage.model.state import Change
-from costage.protocol.monitoring_api import CacheClass, DriveOverview, GetOverview, LinkOverview, Overview, SiteOverview
-from costage.protocol.mover_api import MoverReport
+from costage.protocol.api.monitoring_api import (
+    CacheClass,
+    DriveOverview,
+    GetOverview,
+    LinkOverview,
+    Overview,
+    SiteOverview,
+)
+from costage.protocol.api.mover_api import MoverReport
+from costage.scheduler.cache.replica_index import Booleans
 
 _MAX_UNUSED_COUNT = 200_000
 _JOBS_PER_CACHE_SECOND = 500

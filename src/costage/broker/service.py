@@ -7,24 +7,24 @@ import time
 from pathlib import Path
 from typing import Any
 
-from costage.broker.audit import describe_request, write_entries
-from costage.broker.core_runner import CoreRunner
-from costage.broker.election import Election
 from costage.broker.indexes import StateIndexes
-from costage.broker.registrar import commit_segments, stage_segment
-from costage.broker.tape.clock import LeaderClock
-from costage.broker.term import Term
+from costage.broker.leader.audit import describe_request, write_entries
+from costage.broker.leader.core_runner import CoreRunner
+from costage.broker.leader.election import Election
+from costage.broker.leader.term import Term
+from costage.broker.names.registrar import commit_segments, stage_segment
 from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import NotLeaderError, UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.protocol.conditions import Revision
-from costage.protocol.read_lease_api import RenewReadLease
-from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, list_subtypes
-from costage.protocol.rpc_server import RpcServer
-from costage.protocol.store_api import CommitSegments, StageSegment
-from costage.store.etcd import EtcdClient, connect_etcd
-from costage.store.follower import StateFollower
-from costage.store.log_writer import TAKEOVER_TIMEOUT, LogWriter
+from costage.protocol.api.read_lease_api import RenewReadLease
+from costage.protocol.api.store_api import CommitSegments, StageSegment
+from costage.protocol.rpc.base import BrokerRequest, ChangeRequest, list_subtypes
+from costage.protocol.rpc.conditions import Revision
+from costage.protocol.rpc.server import RpcServer
+from costage.scheduler.tape.clock import LeaderClock
+from costage.store.etcd.client import EtcdClient, connect_etcd
+from costage.store.log.follower import StateFollower
+from costage.store.log.writer import TAKEOVER_TIMEOUT, LogWriter
 
 _FAILURE_DELAY = 1.0
 _LEADER_SILENCE = 1.0

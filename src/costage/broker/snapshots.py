@@ -2,12 +2,12 @@
 
 import asyncio
 
-from costage.broker.core_runner import CoreRunner
+from costage.broker.leader.core_runner import CoreRunner
 from costage.model.jobs import JobState
 from costage.model.paths import SNAPSHOT_ROOT
 from costage.model.records import Removal
 from costage.model.segments import SegmentKind
-from costage.store.environments import may_run_again
+from costage.store.log.environments import may_run_again
 
 MIN_SNAPSHOT_AGE = 3 * 3600.0
 """A client gives a snapshot to new jobs for an hour."""

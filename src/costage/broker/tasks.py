@@ -5,7 +5,7 @@ import itertools
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
-from costage.broker.storage.outputs import OutputNames, has_equal_bytes
+from costage.broker.names.outputs import OutputNames, has_equal_bytes
 from costage.broker.storage.uploads import UploadManager
 from costage.model.errors import AccessDeniedError, ConflictError, UsageError
 from costage.model.identity import Identity
@@ -29,9 +29,9 @@ from costage.model.tasks import (
     subtract_task_set,
     unite_task_sets,
 )
-from costage.protocol.service_api import JobReport
-from costage.protocol.upload_api import FinishTask
-from costage.store.output_names import select_rerun_outputs
+from costage.protocol.api.service_api import JobReport
+from costage.protocol.api.upload_api import FinishTask
+from costage.store.names.output_names import select_rerun_outputs
 
 _SCAN_BATCH_SIZE = 1000
 """The output names that one tick examines."""

@@ -12,7 +12,7 @@ from costage.client.session import Session
 from costage.model.errors import CostageError, PathNotFoundError, UsageError
 from costage.model.paths import check_glob_match, is_job_directory, normalize_path
 from costage.model.units import parse_duration
-from costage.protocol.user_api import Entry, ListDirectory
+from costage.protocol.api.user_api import Entry, ListDirectory
 
 COMPLETION_TIMEOUT = 2.0
 

@@ -18,7 +18,7 @@ from costage.client.jobs import Job, describe_job
 from costage.model.errors import CostageError, JobNotFoundError, QuotaExceededError
 from costage.model.jobs import JobKind, JobState
 from costage.model.units import format_duration, format_rate, format_size
-from costage.protocol.job_api import JobView, LogChunk
+from costage.protocol.api.job_api import JobView, LogChunk
 
 MAX_LABELLED_JOB_COUNT = 10_000
 MAX_BUFFERED_LINE_LENGTH = 2**20

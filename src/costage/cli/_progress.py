@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 from costage.model.units import format_size
-from costage.protocol.job_api import JobView
+from costage.protocol.api.job_api import JobView
 
 if TYPE_CHECKING:
     from rich.progress import Progress

@@ -13,7 +13,7 @@ from costage.client.client import Client
 from costage.client.jobs import Job
 from costage.model.jobs import JobKind, JobState, RevokePolicy
 from costage.model.units import format_duration, format_rate
-from costage.protocol.job_api import JobView
+from costage.protocol.api.job_api import JobView
 
 _Decorator = Callable[[Callable[..., Any]], Callable[..., Any]]
 

@@ -8,7 +8,7 @@ from costage.client.archiving import ArchiveRequest, describe_archiving
 from costage.client.client import Client
 from costage.model.tape_writes import TapeRequestState
 from costage.model.units import format_size
-from costage.protocol.tape_api import ArchiveStatus, CancelArchiving
+from costage.protocol.api.tape_api import ArchiveStatus, CancelArchiving
 
 
 def _print_requests(statuses: list[ArchiveStatus]) -> None:

@@ -12,7 +12,7 @@ from costage.cli._output import print_message
 from costage.client.client import Client
 from costage.client.copying import COPY_BUFFER_SIZE, describe_incomplete_output, request_recalls
 from costage.model.paths import is_output_path, normalize_path
-from costage.protocol.user_api import Entry
+from costage.protocol.api.user_api import Entry
 
 
 def _list_entries(client: Client, argument: str) -> Iterable[Entry]:

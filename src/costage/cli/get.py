@@ -21,7 +21,7 @@ from costage.client.copying import (
     request_recalls,
 )
 from costage.client.reservation_monitor import refuse_read
-from costage.protocol.user_api import build_incomplete_error
+from costage.protocol.api.user_api import build_incomplete_error
 
 
 @contextlib.contextmanager

@@ -11,7 +11,7 @@ from costage.cli._output import escape_controls, format_time, json_option, print
 from costage.client.client import Client
 from costage.model.paths import normalize_path
 from costage.model.units import format_size
-from costage.protocol.user_api import Entry
+from costage.protocol.api.user_api import Entry
 
 
 def _list_entries(client: Client, path: str, recursive: bool) -> Iterator[Entry]:

@@ -5,7 +5,7 @@ import click
 from costage.cli._output import format_time, json_option, print_json, print_message, print_table
 from costage.client.client import Client
 from costage.model.units import format_size
-from costage.protocol.job_api import JobView
+from costage.protocol.api.job_api import JobView
 
 _HEADER = ("JOB", "NAME", "USER", "SITE", "SIZE", "UNTIL", "DATASET")
 

@@ -6,7 +6,7 @@ from costage.cli._output import format_time, json_option, print_json, print_mess
 from costage.client.client import Client
 from costage.model.jobs import JobKind, JobState
 from costage.model.units import format_size
-from costage.protocol.job_api import JobView
+from costage.protocol.api.job_api import JobView
 
 _HEADER = ("ID", "NAME", "USER", "STATE", "SITE", "WORKERS", "SIZE", "SUBMITTED", "DATASET", "REASON")
 

@@ -26,7 +26,7 @@ SERVICE_MODULES = {
     "blockserver": "costage.blockserver.service",
     "mover": "costage.mover.service",
     "gateway": "costage.access.gateway.service",
-    "etcd": "costage.store.service",
+    "etcd": "costage.store.etcd.service",
 }
 
 

@@ -6,7 +6,7 @@ from costage.cli._files import complete_path, timeout_option
 from costage.cli._output import format_count, format_time, json_option, print_fields, print_json
 from costage.client.client import Client
 from costage.model.units import format_size
-from costage.protocol.user_api import Entry
+from costage.protocol.api.user_api import Entry
 
 
 def _describe_margin(entry: Entry) -> str | None:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from costage.client.session import Session
 from costage.model.errors import CostageTimeoutError, UnavailableError
 from costage.model.units import format_count, format_size
-from costage.protocol.tape_api import ArchiveStatus, CancelArchiving, GetArchiveStatus
+from costage.protocol.api.tape_api import ArchiveStatus, CancelArchiving, GetArchiveStatus
 
 _MIN_POLL_INTERVAL, _MAX_POLL_INTERVAL = 0.25, 10.0
 _POLL_TIMEOUT = 10.0

@@ -33,11 +33,11 @@ from costage.model.jobs import ANY_SITE, JobKind, JobSpec, JobState
 from costage.model.paths import is_job_directory, normalize_path
 from costage.model.patterns import list_job_searches
 from costage.model.records import Dataset
-from costage.protocol import job_api, tape_api, user_api
-from costage.protocol.batches import split_batches
-from costage.protocol.rpc_base import GetIdentity
+from costage.protocol.api import job_api, tape_api, user_api
+from costage.protocol.api.batches import split_batches
+from costage.protocol.api.user_api import Entry
+from costage.protocol.rpc.base import GetIdentity
 from costage.protocol.unfinished_outputs import unmark_output
-from costage.protocol.user_api import Entry
 
 if TYPE_CHECKING:
     from costage.client.read.file import InputFile

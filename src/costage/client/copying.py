@@ -30,8 +30,8 @@ from costage.model.errors import (
     VersionConflictError,
 )
 from costage.model.paths import is_output_path, normalize_path
+from costage.protocol.api.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, build_incomplete_error
 from costage.protocol.unfinished_outputs import mark_output, mark_until_saved
-from costage.protocol.user_api import MAX_LOCATE_PATH_COUNT, Entry, LocateFiles, build_incomplete_error
 
 if TYPE_CHECKING:
     from costage.client.read.file import InputFile

@@ -18,7 +18,7 @@ from costage.model.jobs import JobKind, JobSpec, RevokePolicy
 from costage.model.paths import URL_PREFIX, normalize_path
 from costage.model.shares import PLACEHOLDER, list_placeholders, needs_mount
 from costage.model.units import parse_duration, parse_rate, parse_size
-from costage.protocol.job_api import ResourceChanges
+from costage.protocol.api.job_api import ResourceChanges
 
 PathArgument = str | os.PathLike[str]
 DatasetArgument = PathArgument | Iterable[PathArgument]

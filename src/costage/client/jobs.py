@@ -22,7 +22,7 @@ from costage.model.errors import (
 )
 from costage.model.imports import deferred_import_lock
 from costage.model.jobs import ANY_SITE, JobKind, JobState
-from costage.protocol.job_api import (
+from costage.protocol.api.job_api import (
     CancelJob,
     GetJob,
     JobView,
@@ -34,8 +34,8 @@ from costage.protocol.job_api import (
     RetryJob,
     UnpinJob,
 )
-from costage.protocol.rpc_base import Request
-from costage.protocol.worker_api import IssueJobToken, ReportReadFailure
+from costage.protocol.api.worker_api import IssueJobToken, ReportReadFailure
+from costage.protocol.rpc.base import Request
 
 STATUS_POLL_TIMEOUT = 5.0
 LOG_POLL_TIMEOUT = 2.0

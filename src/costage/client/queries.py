@@ -16,7 +16,7 @@ from costage.client.wait_recorder import Wait
 from costage.client.worker_share import is_share_path
 from costage.model.errors import CostageError, CostageTimeoutError, UnavailableError
 from costage.model.paths import is_output_path
-from costage.protocol.rpc_base import ReplyT, Request
+from costage.protocol.rpc.base import ReplyT, Request
 
 _ATTEMPT_TIMEOUT = 30.0
 

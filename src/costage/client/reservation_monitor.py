@@ -35,9 +35,9 @@ from costage.client.worker_share import WorkerId, get_task_index, get_worker_id,
 from costage.model import errors
 from costage.model.errors import CostageError, ReservationRevokedError, UnavailableError
 from costage.model.jobs import Notice, RevokePolicy, compute_reserved_rate, find_stop_notice, format_notice
+from costage.protocol.api.worker_api import ReportNotice, ReportReadFailure, Reservation, WatchReservation
 from costage.protocol.incidents import record_incident
-from costage.protocol.rpc_base import Request
-from costage.protocol.worker_api import ReportNotice, ReportReadFailure, Reservation, WatchReservation
+from costage.protocol.rpc.base import Request
 
 MIN_ROUND_TRIP = 0.005
 """The plan's round trip inside a site. It covers the request handling in the client and the server."""

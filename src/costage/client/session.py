@@ -29,12 +29,17 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.imports import deferred_import_lock
-from costage.protocol.conditions import Revision
+from costage.protocol.api.user_api import StatPaths
+from costage.protocol.auth.token_discovery import (
+    discover_token,
+    parse_run_index,
+    split_task_token,
+    validate_token_syntax,
+)
 from costage.protocol.incidents import record_incident
-from costage.protocol.rpc_base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
-from costage.protocol.rpc_sync import RpcClient, TransportError, get_boot_time
-from costage.protocol.token_discovery import discover_token, parse_run_index, split_task_token, validate_token_syntax
-from costage.protocol.user_api import StatPaths
+from costage.protocol.rpc.base import BrokerRequest, ChangeRequest, ConditionalRequest, GetRevision, ReplyT, Request
+from costage.protocol.rpc.conditions import Revision
+from costage.protocol.rpc.sync_client import RpcClient, TransportError, get_boot_time
 
 REFUSAL_ERRORS = (AccessDeniedError, AuthenticationError, QuotaExceededError, ReservationRevokedError)
 DEFAULT_CALL_TIMEOUT = 30.0
@@ -196,7 +201,7 @@ class Session:
         """ROOT continues after a failed `unlink`, and `curl` exits with 0 after an error status."""
         # Deferred: it would slow every command's start.
         with deferred_import_lock:
-            from costage.protocol.worker_api import ReportReadFailure
+            from costage.protocol.api.worker_api import ReportReadFailure
 
         if not record_incident("output_failed", message, self.get_task_index()) and self.job_id is not None:
             # The report fails once the attempt has ended or its site is lost, and then no task finishes any more.

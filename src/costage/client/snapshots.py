@@ -23,7 +23,7 @@ from costage.model.errors import IntegrityError, PathNotFoundError, QuotaExceede
 from costage.model.jobs import JobSpec
 from costage.model.paths import SNAPSHOT_KEY_VARIABLE, SNAPSHOT_ROOT, SNAPSHOT_VARIABLE, STATE_PREFIX
 from costage.model.units import format_size
-from costage.protocol.job_api import SubmitJob
+from costage.protocol.api.job_api import SubmitJob
 
 if TYPE_CHECKING:
     from costage.client.client import Client

@@ -3,7 +3,7 @@
 import msgspec
 
 from costage.model.records import ClusterMap, FileInfo, RecallCause, ReplicaLocation
-from costage.protocol.mover_api import WriteOrder, WriteResult
+from costage.protocol.api.mover_api import WriteOrder, WriteResult
 
 
 class LedgerEntry(msgspec.Struct, frozen=True):

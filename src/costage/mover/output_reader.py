@@ -9,9 +9,9 @@ from costage.model.records import ClusterMap
 from costage.model.striping.geometry import count_blocks
 from costage.model.striping.tags import TaggedBlock
 from costage.mover.scheduler import get_stall_timeout
-from costage.protocol.capabilities import RequestClass, load_authority
-from costage.protocol.mover_api import WriteOrder
-from costage.protocol.tls import create_client_context
+from costage.protocol.api.mover_api import WriteOrder
+from costage.protocol.auth.capabilities import RequestClass, load_authority
+from costage.protocol.auth.tls import create_client_context
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile, SourceReplica

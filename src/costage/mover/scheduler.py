@@ -18,7 +18,7 @@ from costage.model.units import format_size
 from costage.mover import messages
 from costage.mover.messages import Command, LedgerEntry
 from costage.mover.write_queue import WriteQueue
-from costage.protocol.mover_api import MoverOrders, MoverReport, RecallOrder, RecallResult, WriteResult
+from costage.protocol.api.mover_api import MoverOrders, MoverReport, RecallOrder, RecallResult, WriteResult
 from costage.tape.drive import MAX_READ_COUNT
 
 MAX_SWEEP_COUNT = 2

@@ -20,13 +20,13 @@ from costage.mover import send_channel
 from costage.mover.send_channel import Channel, StartSend
 from costage.mover.send_rates import SendRates
 from costage.mover.spool import SpoolDamagedError, SpoolReader, get_spool_directory, get_spool_paths
-from costage.protocol.block import PieceKey
-from costage.protocol.capabilities import load_authority
+from costage.protocol.auth.capabilities import load_authority
+from costage.protocol.auth.tls import create_client_context
+from costage.protocol.auth.tokens import TokenIssuer
+from costage.protocol.block.frames import PieceKey
 from costage.protocol.event_loop import create_event_loop
-from costage.protocol.rpc_async import AsyncRpcClient
+from costage.protocol.rpc.async_client import AsyncRpcClient
 from costage.protocol.service_log import configure_logging
-from costage.protocol.tls import create_client_context
-from costage.protocol.tokens import TokenIssuer
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.write.writer import ReplicaWriter, StragglerSet, cancel_tasks
 

@@ -8,8 +8,8 @@ from collections.abc import Iterator
 
 from costage.model.config import ClusterConfig, MoverConfig
 from costage.model.errors import CostageError
-from costage.protocol.mover_api import AllocateSendRates
-from costage.protocol.rpc_async import AsyncRpcClient
+from costage.protocol.api.mover_api import AllocateSendRates
+from costage.protocol.rpc.async_client import AsyncRpcClient
 from costage.transfer.write.pacer import SendPacer
 
 REQUEST_INTERVAL = 0.2

@@ -20,7 +20,7 @@ from costage.model.striping.tags import TaggedBlock
 from costage.mover import send_channel
 from costage.mover.send_channel import Channel
 from costage.mover.spool import RecallSpool, SpoolDamagedError, SpoolReader
-from costage.protocol.mover_api import MoverOrders
+from costage.protocol.api.mover_api import MoverOrders
 
 MIN_STREAMED_SIZE = 32 * BLOCK_SIZE
 """A drive reads a smaller file in less than 0.1 s."""

@@ -26,10 +26,10 @@ from costage.mover.send_channel import Channel
 from costage.mover.sender import Send, Sender, start_send_process
 from costage.mover.spool import BlockSource, RecallSpool, SpoolDamagedError, get_spool_directory
 from costage.mover.spool_sharing import SpoolSharing
-from costage.protocol.mover_api import MoverOrders, MoverReport
-from costage.protocol.rpc_async import AsyncRpcClient, BrokerClient
-from costage.protocol.service_api import REPORT_INTERVAL
-from costage.protocol.tokens import TokenIssuer
+from costage.protocol.api.mover_api import MoverOrders, MoverReport
+from costage.protocol.api.service_api import REPORT_INTERVAL
+from costage.protocol.auth.tokens import TokenIssuer
+from costage.protocol.rpc.async_client import AsyncRpcClient, BrokerClient
 from costage.tape.drive import open_drive
 
 TICK_INTERVAL = 0.1

@@ -12,9 +12,9 @@ from costage.model.identity import Identity
 from costage.model.records import FileInfo
 from costage.model.striping.geometry import count_blocks
 from costage.mover.spool import RecallSpool
-from costage.protocol.mover_api import ReadSpoolBlock
-from costage.protocol.rpc_async import AsyncRpcClient
-from costage.protocol.rpc_server import RpcServer
+from costage.protocol.api.mover_api import ReadSpoolBlock
+from costage.protocol.rpc.async_client import AsyncRpcClient
+from costage.protocol.rpc.server import RpcServer
 
 REQUEST_TIMEOUT = 5.0
 UNREACHABLE_PEER_DELAY = 30.0

@@ -8,7 +8,7 @@ from costage.model.checksums import Hasher, get_algorithm
 from costage.model.errors import IntegrityError, UnavailableError
 from costage.model.records import FileInfo
 from costage.mover.spool import convert_to_tape_file
-from costage.protocol.mover_api import WriteOrder, WriteResult
+from costage.protocol.api.mover_api import WriteOrder, WriteResult
 from costage.tape.drive import CartridgeBusyError, FileUnavailableError, TapeDrive, WriteRefusedError
 
 _TRANSIENT_ERRORS = (FileUnavailableError, CartridgeBusyError, UnavailableError)

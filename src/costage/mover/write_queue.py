@@ -3,7 +3,7 @@
 import math
 
 from costage.model.config import TapeConfig
-from costage.protocol.mover_api import MoverOrders, MoverReport, WriteOrder, WriteResult
+from costage.protocol.api.mover_api import MoverOrders, MoverReport, WriteOrder, WriteResult
 
 TURN_MOUNT_COUNT = 6
 """A turn lasts this many positioning times, so the two mounts of a cycle take a sixth of a contended drive."""

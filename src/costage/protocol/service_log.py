@@ -4,7 +4,7 @@ import datetime
 import json
 import logging
 
-from costage.protocol.rpc_base import current_request_id
+from costage.protocol.rpc.base import current_request_id
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message"}
 

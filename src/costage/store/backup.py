@@ -17,21 +17,21 @@ from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import Removal, ReplicaRemoval, ReplicaState, StateSource
 from costage.model.segments import Segment
 from costage.model.state import ClusterState
-from costage.protocol.capabilities import load_cluster_keys
-from costage.protocol.store_api import Position, WriteSegment, find_latest
-from costage.store import log
+from costage.protocol.api.store_api import Position, WriteSegment, find_latest
+from costage.protocol.auth.capabilities import load_cluster_keys
+from costage.store.catalog.registration import ProgressCallback, wait_for_catalogs
+from costage.store.catalog.segment_store import compute_segment_id, fetch_segment
 from costage.store.codec import decode_value, encode_value
-from costage.store.environments import may_run_again, parse_job_id, scan_environments
-from costage.store.etcd import DEFAULT_TIMEOUT, CompactedError, EtcdClient, build_put, connect_etcd
+from costage.store.etcd.client import DEFAULT_TIMEOUT, CompactedError, EtcdClient, build_put, connect_etcd
+from costage.store.log import deltas as log
+from costage.store.log.environments import may_run_again, parse_job_id, scan_environments
+from costage.store.log.recovery import fail_unfinished_jobs, includes_state
+from costage.store.log.writer import LEASE_DURATION, LogWriter
 from costage.store.log_archive.client import connect_block_servers
 from costage.store.log_archive.format import get_history_id
 from costage.store.log_archive.planner import OVERDUE_TIMEOUT, SYNC_INTERVAL
 from costage.store.log_archive.reader import ArchiveReader
-from costage.store.log_writer import LEASE_DURATION, LogWriter
 from costage.store.peers import TRANSFER_TIMEOUT, PeerClient, connect_peers
-from costage.store.recovery import fail_unfinished_jobs, includes_state
-from costage.store.registration import ProgressCallback, wait_for_catalogs
-from costage.store.segment_store import compute_segment_id, fetch_segment
 
 _STATE_MEMBER = "state"
 _ENVIRONMENTS_MEMBER = "environments"

@@ -7,13 +7,13 @@ from collections.abc import AsyncIterator, Sequence
 
 from costage.model.config import ClusterConfig, ProcessConfig
 from costage.model.errors import AuthenticationError, CostageError, ProtocolError, UnavailableError
-from costage.protocol.rpc_async import AsyncRpcClient
-from costage.protocol.rpc_base import ReplyT, Request
-from costage.protocol.store_api import GetPeerStatus, PeerStatus, ReadEnvironments, ReadSnapshot
-from costage.protocol.tokens import TokenIssuer
+from costage.protocol.api.store_api import GetPeerStatus, PeerStatus, ReadEnvironments, ReadSnapshot
+from costage.protocol.auth.tokens import TokenIssuer
+from costage.protocol.rpc.async_client import AsyncRpcClient
+from costage.protocol.rpc.base import ReplyT, Request
 from costage.store.codec import decode_value
 from costage.store.hedging import Failover
-from costage.store.log import Checkpoint, Image
+from costage.store.log.deltas import Checkpoint, Image
 
 STATUS_TIMEOUT = 1.5
 TRANSFER_TIMEOUT = 30.0

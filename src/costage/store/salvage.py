@@ -24,10 +24,10 @@ from costage.model.segments import CANONICAL_CHECKSUM
 from costage.model.state import ClusterState
 from costage.model.striping.geometry import count_blocks
 from costage.model.striping.health import DECODING_DISTANCE, Holding, is_recoverable
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import CopyReplica, PieceInfo
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import CopyReplica, PieceInfo
 from costage.store.inferred_layouts import HeldBlocks, infer_holdings
-from costage.store.namespace import Namespace
+from costage.store.names.namespace import Namespace
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.reader import BlockReader

@@ -18,7 +18,7 @@ from costage.model.checksums import get_algorithm, get_digest, parse_checksum
 from costage.model.config import Duration
 from costage.model.errors import AuthenticationError, UsageError
 from costage.model.tape_writes import StoredFile
-from costage.protocol.token_discovery import validate_token_syntax
+from costage.protocol.auth.token_discovery import validate_token_syntax
 from costage.tape.drive import CHUNK_SIZE, DriveFailedError, FileUnavailableError
 from costage.tape.rest_upload import put_file
 from costage.tape.staging import LibraryOptions, StagedFile

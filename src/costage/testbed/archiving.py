@@ -39,6 +39,6 @@ def register_entries(config: ClusterConfig, entries: list[TapeFile]) -> None:
     # Deferred: `costage testbed exec` imports this module, and must have no NumPy threads.
     import asyncio
 
-    from costage.store.registration import register_files
+    from costage.store.catalog.registration import register_files
 
     asyncio.run(register_files(config, [segments.ArchiveFile(*msgspec.structs.astuple(entry)) for entry in entries]))

@@ -21,8 +21,8 @@ from costage.client.counters import remove_unused_directories
 from costage.model.config import ClusterConfig, load_config
 from costage.model.errors import CostageError, UnavailableError, UsageError
 from costage.model.identity import Identity
-from costage.protocol.rpc_base import ReplyT, Request
-from costage.protocol.tls import CA_CERTIFICATE_FILE
+from costage.protocol.auth.tls import CA_CERTIFICATE_FILE
+from costage.protocol.rpc.base import ReplyT, Request
 from costage.tape.drive import TapeFile
 from costage.testbed import archiving, cleanup, linux, readiness
 from costage.testbed.configuration import (
@@ -66,7 +66,7 @@ class Testbed:
 
         `topology` defaults to the one that `directory` was last started with, or else to `Topology()`.
         """
-        from costage.store.etcd_install import find_etcd  # Deferred: `costage testbed exec` does not need asyncio.
+        from costage.store.etcd.install import find_etcd  # Deferred: `costage testbed exec` does not need asyncio.
 
         testbed = cls(directory)
         if testbed.is_running():
@@ -134,7 +134,9 @@ class Testbed:
         raise self._describe_exit("supervisor")
 
     def issue_token(self, identity: Identity, lifetime: float = _TOKEN_LIFETIME) -> str:
-        from costage.protocol.tokens import TokenIssuer  # Deferred: importing cryptography would slow every `exec`.
+        from costage.protocol.auth.tokens import (
+            TokenIssuer,  # Deferred: importing cryptography would slow every `exec`.
+        )
 
         return TokenIssuer(self._layout.security).issue_token(identity, lifetime)
 

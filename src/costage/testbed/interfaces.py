@@ -11,7 +11,7 @@ from urllib.parse import quote
 from costage.client.session import Session
 from costage.model.config import ClusterConfig
 from costage.model.errors import CostageError
-from costage.protocol.token_discovery import discover_token
+from costage.protocol.auth.token_discovery import discover_token
 from costage.testbed.waiting import wait_until
 
 if TYPE_CHECKING:

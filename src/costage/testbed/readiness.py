@@ -6,11 +6,11 @@ from pathlib import Path
 
 from costage.model.config import ClusterConfig, load_config, split_address
 from costage.model.errors import CostageTimeoutError, UnavailableError
-from costage.protocol.admin_api import GetClusterStatus
-from costage.protocol.rpc_base import ConditionalRequest, GetRevision, ReplyT, Request
-from costage.protocol.rpc_sync import RpcClient
-from costage.protocol.token_discovery import discover_token
-from costage.protocol.user_api import StatPath
+from costage.protocol.api.admin_api import GetClusterStatus
+from costage.protocol.api.user_api import StatPath
+from costage.protocol.auth.token_discovery import discover_token
+from costage.protocol.rpc.base import ConditionalRequest, GetRevision, ReplyT, Request
+from costage.protocol.rpc.sync_client import RpcClient
 
 _POLL_INTERVAL = 0.05
 _REQUEST_TIMEOUT = 5.0

@@ -23,7 +23,7 @@ from costage.model.config import ProcessConfig, split_address
 from costage.model.errors import UsageError
 from costage.model.processes import list_descendants
 from costage.model.roles import get_roles
-from costage.protocol import pki
+from costage.protocol.auth import pki
 from costage.store.disk_marker import remove_marker
 from costage.testbed import cleanup, clocks, linux
 from costage.testbed.configuration import (
@@ -47,7 +47,7 @@ _PRELOADED_MODULES = (
     "costage.blockserver.service",
     "costage.broker.service",
     "costage.mover.service",
-    "costage.store.service",
+    "costage.store.etcd.service",
     "click",
     "numpy",
     "uvloop",

@@ -5,10 +5,10 @@ from typing import TypeVar
 
 import msgspec
 
-from costage.protocol import block_admin
-from costage.protocol.block import Operation, PieceKey
-from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, PieceInfo
-from costage.protocol.conditions import Condition, Revision
+from costage.protocol.block import management as block_admin
+from costage.protocol.block.frames import Operation, PieceKey
+from costage.protocol.block.management import MAX_PIECES_PER_REQUEST, PieceInfo
+from costage.protocol.rpc.conditions import Condition, Revision
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.pool import ConnectionPool
 

@@ -16,7 +16,8 @@ from costage.model.config import split_address
 from costage.model.errors import CostageError, IntegrityError, InternalError, ProtocolError
 from costage.model.records import Capability
 from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent, TaggedBlock
-from costage.protocol.block import (
+from costage.protocol.auth.capabilities import encode_authentication, select_write_grant
+from costage.protocol.block.frames import (
     CONNECTION_REQUEST_ID,
     KEEPALIVE_INTERVAL,
     MAX_READ_SIZE,
@@ -35,7 +36,6 @@ from costage.protocol.block import (
     encode_hello,
     encode_request_header,
 )
-from costage.protocol.capabilities import encode_authentication, select_write_grant
 from costage.transfer.buffers import allocate_bytes
 from costage.transfer.detour import PROBE_DELAY, choose_forwarder, is_host_reachable, wait_until_reachable
 from costage.transfer.detour import ServerEndpoint as ServerEndpoint

@@ -10,7 +10,7 @@ import socket
 import threading
 from typing import Any
 
-from costage.protocol.block import configure_wide_area_socket
+from costage.protocol.block.frames import configure_wide_area_socket
 
 
 async def connect_socket(host: str, port: int, *, is_wide_area: bool = False) -> socket.socket:

@@ -15,12 +15,12 @@ from typing import TYPE_CHECKING, Protocol
 from costage.model.imports import deferred_import_lock
 from costage.model.linux import TCP_NOTSENT_LOWAT
 from costage.model.striping.tags import Buffer
-from costage.protocol.block import cork_socket
-from costage.protocol.tls import MAX_TLS_RECORD_SIZE
+from costage.protocol.auth.tls import MAX_TLS_RECORD_SIZE
+from costage.protocol.block.frames import cork_socket
 from costage.transfer.sockets import connect_socket
 
 if TYPE_CHECKING:
-    from costage.protocol.tls_socket import TlsSocket
+    from costage.protocol.auth.tls_socket import TlsSocket
 
 _IDLE_TIMEOUT = 5.0
 """A connection that has sent nothing for this long has no thread."""
@@ -63,7 +63,7 @@ async def open_transport(receiver: Receiver, host: str, port: int, tls_context: 
 def _import_tls_socket() -> "type[TlsSocket]":
     """A process that stays inside its site needs no pyOpenSSL."""
     with deferred_import_lock:
-        from costage.protocol.tls_socket import TlsSocket
+        from costage.protocol.auth.tls_socket import TlsSocket
 
     return TlsSocket
 

@@ -16,10 +16,10 @@ import msgspec
 
 from costage.model.imports import pin_installation
 from costage.model.processes import raise_descriptor_limit
-from costage.protocol import pilot_api as api
+from costage.protocol.api import pilot_api as api
 from costage.worker.pilot.directory import PilotDirectory
 from costage.worker.pilot.link import AgentLink, JoinError
-from costage.worker.process_tree import kill_descendants
+from costage.worker.process.process_tree import kill_descendants
 from costage.worker.supervisor import WorkerSupervisor
 
 # The variables that describe the allocation replace the submitter's.

@@ -21,26 +21,26 @@ from costage.client.counters import COUNTER_DIRECTORY_VARIABLE
 from costage.model.jobs import NOTICE_PERIOD, STARVATION_CODE, Notice, format_notice
 from costage.model.linux import become_subreaper
 from costage.model.shares import needs_mount, needs_xroot_server
-from costage.protocol import pilot_api as api
+from costage.protocol.api import pilot_api as api
+from costage.protocol.api.pilot_api import Share, ShareResult
+from costage.protocol.api.worker_api import NextFiles, Reservation, RunStart, TaskStart
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE, read_first_incident
-from costage.protocol.pilot_api import Share, ShareResult
 from costage.protocol.unfinished_outputs import find_unfinished_output
-from costage.protocol.worker_api import NextFiles, Reservation, RunStart, TaskStart
 from costage.worker.errors import LOSS_CODES, ShareError
-from costage.worker.file_server import EXIT_TIMEOUT, FileServer
-from costage.worker.first_reads import load_first_blocks
-from costage.worker.meter import SupervisorMeter
-from costage.worker.mount import MAX_MOUNT_RATE, Mount
+from costage.worker.inputs.file_server import EXIT_TIMEOUT, FileServer
+from costage.worker.inputs.first_reads import load_first_blocks
+from costage.worker.inputs.mount import MAX_MOUNT_RATE, Mount
+from costage.worker.inputs.stale_mounts import remove_stale_mounts
+from costage.worker.inputs.task_tokens import TaskTokens
+from costage.worker.inputs.xroot import MAX_XROOT_RATE, XrootServer
+from costage.worker.metering.meter import SupervisorMeter
 from costage.worker.pilot.directory import PilotDirectory
 from costage.worker.pilot.link import AgentLink
 from costage.worker.pilot.log_sender import LogSender
+from costage.worker.process.process_tree import kill_descendants
 from costage.worker.process.reaper import DRAIN_TIMEOUT, CommandReply, CommandRequest
 from costage.worker.process.workers import ProcessSet
-from costage.worker.process_tree import kill_descendants
-from costage.worker.stale_mounts import remove_stale_mounts
 from costage.worker.task_runner import Task, TaskRunner
-from costage.worker.task_tokens import TaskTokens
-from costage.worker.xroot import MAX_XROOT_RATE, XrootServer
 
 _POLL_INTERVAL, _IDLE_POLL_INTERVAL = 0.05, 0.5
 """Between a revocation notice and its SIGTERM; and otherwise, when whatever is urgent wakes the main thread."""
@@ -92,7 +92,7 @@ class WorkerSupervisor:
         os.environ[COUNTER_DIRECTORY_VARIABLE] = str(self._meter.directory.path)
         self._gateway_monitor = None
         if launch.has_gateways:
-            from costage.worker.gateways import GatewayMonitor  # Imports the RPC client and the configuration.
+            from costage.worker.metering.gateways import GatewayMonitor  # Imports the RPC client and the configuration.
 
             reaper_ids = {index: worker.reaper_id for index, worker in self._workers.items()}
             self._gateway_monitor = GatewayMonitor(directory, launch, self._tokens, reaper_ids)

@@ -20,9 +20,9 @@ from costage.worker.directory.returning_workspace import ReturningWorkspaces
 from costage.worker.directory.workspace import Workspace, Workspaces
 from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
+from costage.worker.inputs.xroot import URL_VARIABLE
 from costage.worker.process.command import expand_commands
 from costage.worker.process.reaper import DESCENDANT_TIMEOUT, CommandReply, CommandRequest
-from costage.worker.xroot import URL_VARIABLE
 
 CommandRunner = Callable[[CommandRequest, int], CommandReply]
 """Runs the command with a run index. It raises ShareError if a read has failed, whatever the exit status."""

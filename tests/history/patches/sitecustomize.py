@@ -93,24 +93,24 @@ def move_file_pages_to_segments(pages):
 
 PATCHES = {
     "disk-errors": ("costage.blockserver.service", enable_disk_errors),
-    "checkpoints": ("costage.store.log", checkpoint_often),
-    "segments": ("costage.broker.archiver", archive_often),
-    "file-pages": ("costage.store.pages", move_file_pages_to_segments),
+    "checkpoints": ("costage.store.log.deltas", checkpoint_often),
+    "segments": ("costage.broker.names.archiver", archive_often),
+    "file-pages": ("costage.store.log.pages", move_file_pages_to_segments),
     "fast-readers": ("costage.client.read.window", lambda module: setattr(module, "_MIN_DEFERRAL_RATE", 0)),
     "integrity": ("costage.model.striping.tags", skip_verification),
     "durability": ("costage.client.write.upload", skip_second_site),
     "reservations": ("costage.client.wait_recorder", ignore_waits),
     "one-recall": ("costage.mover.spool", discard_spool_at_restart),
     "availability": ("costage.client.read.file", impose_read_timeout),
-    "late-requests": ("costage.broker.request_guard", execute_late_removals),
+    "late-requests": ("costage.broker.leader.request_guard", execute_late_removals),
     "abandoned-writers": ("costage.access.gateway.callers", set_result("_Caller.check_presence", None)),
     "failed-disks": ("costage.broker.storage.servers", ignore_disk_errors),
-    "site-rollback": ("costage.store.disk_guard", set_result("DiskGuard.confirm_disk", True)),
+    "site-rollback": ("costage.store.etcd.disk_guard", set_result("DiskGuard.confirm_disk", True)),
     "restores": ("costage.store.log_archive.selection", set_result("ChainSelector.list_awaited_servers", [])),
     "cut-links": ("costage.transfer.detour", set_result("choose_forwarder", None)),
     "read-leases": ("costage.store.read_leases.table", set_result("ReadLeaseTable.get_visible_time", 0.0)),
-    "appends": ("costage.broker.storage.outputs", set_result("OutputNames.check_version", None)),
-    "job-results": ("costage.store.output_names", set_result("select_rerun_outputs", [])),
+    "appends": ("costage.broker.names.outputs", set_result("OutputNames.check_version", None)),
+    "job-results": ("costage.store.names.output_names", set_result("select_rerun_outputs", [])),
 }
 
 

@@ -14,10 +14,10 @@ from costage.model.errors import CostageError, UnavailableError
 from costage.model.paths import is_output_path
 from costage.model.placement import ServerIndex
 from costage.model.records import ReplicaState
-from costage.protocol.block_admin import CopyFile, DeletePieces
-from costage.protocol.stage_api import StageFiles
-from costage.protocol.upload_api import CommitUpload
-from costage.store.namespace import Namespace
+from costage.protocol.api.stage_api import StageFiles
+from costage.protocol.api.upload_api import CommitUpload
+from costage.protocol.block.management import CopyFile, DeletePieces
+from costage.store.names.namespace import Namespace
 from tests.simulation.simulator.brokers import CONTENT_KEY, SERVICE, TICK_INTERVAL, BrokerClient
 from tests.simulation.simulator.content import StoredBlock
 from tests.simulation.simulator.kernel import Future, Process, Task

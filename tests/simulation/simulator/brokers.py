@@ -11,11 +11,11 @@ from costage.broker.core import BrokerCore
 from costage.model.errors import CostageError, NotLeaderError, SupersededError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.state import Delta
-from costage.protocol.conditions import RevisionCache
-from costage.protocol.rpc_base import ChangeRequest, GetRevision
-from costage.protocol.store_api import Position
-from costage.store.log_writer import LEASE_DURATION, TAKEOVER_TIMEOUT
-from costage.store.namespace import Namespace
+from costage.protocol.api.store_api import Position
+from costage.protocol.rpc.base import ChangeRequest, GetRevision
+from costage.protocol.rpc.conditions import RevisionCache
+from costage.store.log.writer import LEASE_DURATION, TAKEOVER_TIMEOUT
+from costage.store.names.namespace import Namespace
 from tests.simulation.simulator.kernel import Future, Process, Task
 
 CONTENT_KEY = b"simulation"

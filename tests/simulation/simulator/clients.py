@@ -17,9 +17,9 @@ from costage.model.errors import (
 )
 from costage.model.striping.geometry import PAGE_SIZE, count_blocks, get_block_extent
 from costage.model.striping.tags import TAG_SIZE, count_pages
-from costage.protocol.block import PieceKey
-from costage.protocol.conditions import RevisionCache
-from costage.protocol.upload_api import MAX_INLINE_SIZE, CommitUpload, FinishTask, ReserveUpload, UploadSpec
+from costage.protocol.api.upload_api import MAX_INLINE_SIZE, CommitUpload, FinishTask, ReserveUpload, UploadSpec
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.rpc.conditions import RevisionCache
 from costage.transfer.read.parts import WHOLE_BLOCK, Ping, Read
 from costage.transfer.read.planner import ReadPlanner
 from costage.transfer.read.sources import SourceFile, SourceReplica

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from costage.model.jobs import JobState
 from costage.model.segments import CatalogSegment
 from costage.model.state import ClusterState
-from costage.protocol.job_api import CancelJob, ListJobs
-from costage.store.catalog import Catalog
+from costage.protocol.api.job_api import CancelJob, ListJobs
+from costage.store.catalog.index import Catalog
 from tests.simulation.simulator.agents import Agent
 from tests.simulation.simulator.brokers import SERVICE, Broker, Etcd
 from tests.simulation.simulator.faults import FaultInjector

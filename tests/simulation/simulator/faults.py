@@ -5,8 +5,8 @@ import functools
 
 from costage.model.errors import ConflictError, CostageError, QuotaExceededError, UsageError
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.admin_api import SetDraining
-from costage.protocol.upload_api import CommitUpload
+from costage.protocol.api.admin_api import SetDraining
+from costage.protocol.api.upload_api import CommitUpload
 from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.invariants.reads import MAX_READ_DELAY

@@ -4,8 +4,8 @@ import itertools
 
 from costage.model.errors import CostageError, UnavailableError
 from costage.model.records import ArchiveStatus, Server, ServerState
-from costage.protocol.log_archive import ArchiveListing
-from costage.protocol.store_api import Position, find_latest
+from costage.protocol.api.store_api import Position, find_latest
+from costage.protocol.block.log_archive import ArchiveListing
 from costage.store.log_archive import planner
 from costage.store.log_archive.format import LogFile, Tip
 from costage.store.log_archive.planner import ArchivePlanner, CommittedDelta

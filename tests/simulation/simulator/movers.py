@@ -9,7 +9,7 @@ from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.mover import messages
 from costage.mover.scheduler import DriveScheduler
-from costage.protocol.block import PieceKey
+from costage.protocol.block.frames import PieceKey
 from tests.simulation.simulator.brokers import SERVICE, BrokerClient
 from tests.simulation.simulator.kernel import Process, Task
 from tests.simulation.simulator.servers import list_up_servers, write_replica

@@ -4,7 +4,7 @@ from collections import Counter
 from types import CoroutineType
 
 from costage.model.errors import CostageError
-from costage.protocol.block import ConnectionFailedError
+from costage.protocol.block.frames import ConnectionFailedError
 from costage.transfer.connection import SILENCE_TIMEOUT
 from costage.transfer.detour import choose_forwarder
 from tests.simulation.simulator.kernel import Future, Task

@@ -7,10 +7,10 @@ import math
 from collections import Counter, defaultdict
 
 from costage.model.errors import NotLeaderError, UnavailableError
-from costage.protocol.read_lease_api import READ_LEASE_DURATION
-from costage.protocol.store_api import Position
-from costage.store.log import HEARTBEAT_INTERVAL
-from costage.store.log_writer import LEASE_DURATION, TAKEOVER_TIMEOUT
+from costage.protocol.api.read_lease_api import READ_LEASE_DURATION
+from costage.protocol.api.store_api import Position
+from costage.store.log.deltas import HEARTBEAT_INTERVAL
+from costage.store.log.writer import LEASE_DURATION, TAKEOVER_TIMEOUT
 from costage.store.read_leases.holder import ReadLeaseHolder
 from costage.store.read_leases.scopes import get_scope
 from costage.store.read_leases.table import ReadLeaseTable

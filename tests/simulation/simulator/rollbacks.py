@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from costage.store import voting
+from costage.store.etcd import voting
 from tests.simulation.simulator.invariants import InvariantError
 
 

@@ -10,9 +10,9 @@ from costage.blockserver.disk.store import DELETION_MEMORY
 from costage.model.errors import CostageError, SupersededError, UnavailableError
 from costage.model.records import ServerState
 from costage.model.striping.geometry import BLOCK_SIZE, get_block_extent, get_stored_size
-from costage.protocol import block_admin
-from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
-from costage.protocol.conditions import ChangeTracker
+from costage.protocol.block import management as block_admin
+from costage.protocol.block.frames import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
+from costage.protocol.rpc.conditions import ChangeTracker
 from tests.simulation.simulator.content import StoredBlock, build_block, is_recoverable, list_covered_blocks
 from tests.simulation.simulator.kernel import Future, Process
 

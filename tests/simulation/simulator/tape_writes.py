@@ -3,7 +3,7 @@
 from costage.model.errors import UnavailableError
 from costage.model.tape_writes import StoredFile
 from costage.mover.tape_writer import execute_order
-from costage.protocol.block import PieceKey
+from costage.protocol.block.frames import PieceKey
 from costage.tape.drive import FileUnavailableError
 from tests.simulation.simulator.invariants import InvariantError
 

@@ -8,8 +8,8 @@ from costage.model.identity import Identity
 from costage.model.jobs import Notice, NoticeKind, RevokePolicy
 from costage.model.shares import split_shares, split_workers
 from costage.model.tasks import count_tasks
-from costage.protocol.pilot_api import ShareResult
-from costage.protocol.upload_api import FinishTask
+from costage.protocol.api.pilot_api import ShareResult
+from costage.protocol.api.upload_api import FinishTask
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.kernel import Task
 

@@ -8,8 +8,8 @@ from costage.model.errors import ConflictError, CostageError, JobRefusedError, P
 from costage.model.identity import Identity
 from costage.model.jobs import ANY_SITE, JobKind, JobSpec, RevokePolicy
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.job_api import CancelJob, RetryJob, SubmitJob
-from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.protocol.api.job_api import CancelJob, RetryJob, SubmitJob
+from costage.protocol.api.user_api import RemoveOutput, RenameOutput
 from tests.simulation.simulator.clients import Client
 from tests.simulation.simulator.kernel import Task
 

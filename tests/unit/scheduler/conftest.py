@@ -10,7 +10,7 @@ from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
 from costage.model.jobs import JobSpec
 from costage.model.records import ReplicaState
-from costage.protocol.job_api import GetJob
+from costage.protocol.api.job_api import GetJob
 from costage.testbed.tape_log import summarize_tape_log
 from costage.testbed.topology import Server, Site, Topology
 

@@ -1,9 +1,9 @@
 import pytest
 
 from costage.model.jobs import JobKind, JobState, Notice, NoticeKind, RevokePolicy
-from costage.protocol.admin_api import SetJobPriority
-from costage.protocol.job_api import CancelJob, ReleaseReservation
-from costage.protocol.service_api import AgentReport, JobReport
+from costage.protocol.api.admin_api import SetJobPriority
+from costage.protocol.api.job_api import CancelJob, ReleaseReservation
+from costage.protocol.api.service_api import AgentReport, JobReport
 from costage.testbed.topology import Server, Site
 
 SERVERS = (Server(count=5, capacity=10**9),)

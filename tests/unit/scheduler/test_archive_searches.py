@@ -5,9 +5,9 @@ import pytest
 from costage.model.errors import QuotaExceededError
 from costage.model.identity import Identity
 from costage.model.records import FileInfo
-from costage.protocol.job_api import CancelJob, RetryJob
-from costage.store import namespace
-from costage.store.archive_searches import SearchPendingError
+from costage.protocol.api.job_api import CancelJob, RetryJob
+from costage.store.names import namespace
+from costage.store.names.archive_searches import SearchPendingError
 
 GLOB = "/data/*/000[01]"
 

@@ -5,7 +5,7 @@ import pytest
 from costage.broker.jobs.bookings import NARROWING_TIME
 from costage.broker.jobs.reasons import Reason
 from costage.model.jobs import JobState, Notice, NoticeKind, RevokePolicy
-from costage.protocol.service_api import AgentReport, JobReport
+from costage.protocol.api.service_api import AgentReport, JobReport
 from costage.testbed.topology import Server, Site
 from tests.unit.scheduler.conftest import SERVERS
 

@@ -4,12 +4,12 @@ from unittest import mock
 
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
-from costage.broker.admission.best_effort import MAX_FILL_COUNT
-from costage.broker.cache.space import CacheSpace
-from costage.broker.tape.quotas import RESERVE_FRACTION
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
-from costage.protocol.stage_api import StageFiles
+from costage.protocol.api.stage_api import StageFiles
+from costage.scheduler.cache.space import CacheSpace
+from costage.scheduler.tape.best_effort import MAX_FILL_COUNT
+from costage.scheduler.tape.quotas import RESERVE_FRACTION
 from costage.testbed.topology import Topology
 
 

@@ -3,9 +3,9 @@ import pytest
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
 from costage.model.records import RecallCause
-from costage.protocol.job_api import CancelJob, RetryJob
-from costage.protocol.mover_api import MoverReport
-from costage.protocol.stage_api import StageFiles
+from costage.protocol.api.job_api import CancelJob, RetryJob
+from costage.protocol.api.mover_api import MoverReport
+from costage.protocol.api.stage_api import StageFiles
 from costage.testbed.topology import Server, Site, Tape
 
 SERVERS = (Server(count=5, capacity=10**9),)

@@ -4,9 +4,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from costage.broker.admission.calendars import CalendarSet, Resource
-from costage.broker.admission.capacity import compute_steered_rate
 from costage.model.striping.domains import build_layout
+from costage.scheduler.admission.calendars import CalendarSet, Resource
+from costage.scheduler.admission.capacity import compute_steered_rate
 from tests.striping import remove_parity
 
 SLOTS, LINK = Resource("slots", "east"), Resource("link", "west", "east")

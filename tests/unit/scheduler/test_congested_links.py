@@ -1,7 +1,7 @@
 """A job with tasks outlasts a congested link."""
 
 from costage.model.jobs import JobKind
-from costage.protocol.service_api import AgentReport
+from costage.protocol.api.service_api import AgentReport
 from costage.testbed.topology import Server, Site
 from tests.unit.scheduler.conftest import SERVERS
 

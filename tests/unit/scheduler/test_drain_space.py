@@ -5,8 +5,8 @@ import pytest
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
 from costage.model.records import UserPolicy
-from costage.protocol.admin_api import SetDraining, SetUserPolicy
-from costage.protocol.user_api import GetQuota
+from costage.protocol.api.admin_api import SetDraining, SetUserPolicy
+from costage.protocol.api.user_api import GetQuota
 from costage.testbed import Server, Site
 from tests.unit.scheduler.test_draining import drain_servers
 from tests.unit.scheduler.test_output_quotas import assert_waits_for_output_space

@@ -4,7 +4,7 @@ import pytest
 
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
-from costage.protocol.admin_api import SetDraining
+from costage.protocol.api.admin_api import SetDraining
 from costage.testbed.topology import Server, Site
 from tests.unit.scheduler.conftest import SITES
 

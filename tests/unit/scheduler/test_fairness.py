@@ -2,7 +2,7 @@
 
 from costage.model.jobs import JobKind
 from costage.model.records import UserPolicy
-from costage.protocol.admin_api import SetUserPolicy
+from costage.protocol.api.admin_api import SetUserPolicy
 from costage.testbed.topology import Server, Site, Tape
 
 SMALL_NAMES = [f"small{index}" for index in range(70)]

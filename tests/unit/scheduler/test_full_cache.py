@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from costage.model.jobs import JobKind, RevokePolicy
 from costage.model.records import Replica, ReplicaState
 from costage.mover.scheduler import DriveScheduler
-from costage.protocol.admin_api import SetJobPriority
-from costage.protocol.job_api import CancelJob
-from costage.protocol.monitoring_api import GetOverview
+from costage.protocol.api.admin_api import SetJobPriority
+from costage.protocol.api.job_api import CancelJob
+from costage.protocol.api.monitoring_api import GetOverview
 from costage.testbed.topology import Link, LinkConditions, Server, Site, Tape
 
 ONE_CACHE_SITES = (Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, (Server(count=5, capacity=10**9),)))

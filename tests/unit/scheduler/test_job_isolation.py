@@ -6,13 +6,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from costage.broker.admission.booker import Booker
-from costage.broker.admission.rounds import PlanningRound
-from costage.broker.admission.supervisor import Replanner
 from costage.broker.jobs.bookings import BookingTable
 from costage.model.errors import UsageError
 from costage.model.records import RecallCompletion
-from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
+from costage.protocol.api.job_api import CancelJob, ResourceChanges, RetryJob
+from costage.scheduler.admission.booker import Booker
+from costage.scheduler.admission.revalidation import Replanner
+from costage.scheduler.admission.rounds import PlanningRound
 from costage.testbed.topology import Server, Site, Tape
 
 

@@ -1,7 +1,7 @@
 """What the agents' reports change in a job's view."""
 
 from costage.model.jobs import BackendWait, JobState
-from costage.protocol.service_api import AgentReport, JobReport
+from costage.protocol.api.service_api import AgentReport, JobReport
 
 
 def test_report_of_the_local_backend_keeps_the_start_time(create_model):

@@ -3,7 +3,7 @@
 import pytest
 
 from costage.model.errors import JobRefusedError, UsageError
-from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
+from costage.protocol.api.job_api import CancelJob, ResourceChanges, RetryJob
 from costage.testbed.topology import Server, Site
 
 

@@ -2,12 +2,12 @@
 
 from types import SimpleNamespace
 
-from costage.broker.cache import eviction
 from costage.broker.indexes import StateIndexes
 from costage.model.config import TapeConfig
 from costage.model.records import FileInfo, Recall, Replica, ReplicaState
 from costage.model.segments import Archival, CatalogSegment
 from costage.model.state import ClusterState
+from costage.scheduler.cache import eviction
 
 
 def test_overfull_servers_are_relieved_although_one_pool_of_candidates_is_too_small(create_model, monkeypatch):

@@ -2,17 +2,17 @@
 
 import pytest
 
-from costage.broker.archiver import iterate_archivals
+from costage.broker.names.archiver import iterate_archivals
 from costage.broker.storage.output_reservations import OutputReservations
 from costage.model.errors import JobRefusedError, QuotaExceededError
 from costage.model.identity import Identity
 from costage.model.jobs import JobSpec
 from costage.model.records import Output, UserPolicy
 from costage.model.segments import Segment
-from costage.protocol.admin_api import SetUserPolicy
-from costage.protocol.job_api import CancelJob, RetryJob
-from costage.protocol.upload_api import ReserveUpload, UploadSpec
-from costage.protocol.user_api import GetQuota, RemoveOutput
+from costage.protocol.api.admin_api import SetUserPolicy
+from costage.protocol.api.job_api import CancelJob, RetryJob
+from costage.protocol.api.upload_api import ReserveUpload, UploadSpec
+from costage.protocol.api.user_api import GetQuota, RemoveOutput
 from tests.unit.scheduler.test_task_outputs import USER, Attempt
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from costage.model.errors import TaskOverwriteError
 from costage.model.tasks import list_unfinished_tasks
-from costage.protocol.user_api import RemoveOutput, RenameOutput
+from costage.protocol.api.user_api import RemoveOutput, RenameOutput
 from tests.unit.scheduler.test_task_outputs import (  # noqa: F401
     ROOT,
     Attempt,

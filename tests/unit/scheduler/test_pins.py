@@ -2,14 +2,14 @@
 
 import pytest
 
-from costage.broker.archiver import select_jobs
+from costage.broker.names.archiver import select_jobs
 from costage.model.errors import AccessDeniedError, JobRefusedError, UsageError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind
 from costage.model.records import ReplicaState, UserPolicy
-from costage.protocol.admin_api import SetUserPolicy
-from costage.protocol.job_api import CancelJob, ListJobs, RetryJob, UnpinJob
-from costage.protocol.user_api import GetQuota
+from costage.protocol.api.admin_api import SetUserPolicy
+from costage.protocol.api.job_api import CancelJob, ListJobs, RetryJob, UnpinJob
+from costage.protocol.api.user_api import GetQuota
 
 PINNED_IDS = range(8)
 DEMO = Identity("demo")
@@ -140,7 +140,7 @@ def test_lost_replicas_of_a_pin_are_staged_again(model):
 
 
 def test_pinned_job_is_not_archived(model, monkeypatch):
-    monkeypatch.setattr("costage.broker.archiver.JOBS_PER_SEGMENT", 1)
+    monkeypatch.setattr("costage.broker.names.archiver.JOBS_PER_SEGMENT", 1)
     job_id = model.wait_for_state(pin_dataset(model), "completed").id
     model.state.time = model.now + 10**6
     assert select_jobs(model.state) is None

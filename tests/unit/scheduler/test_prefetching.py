@@ -11,9 +11,9 @@ from benchmarks.goodput.scales import SCALES
 from benchmarks.goodput.workload import Parameters
 from benchmarks.recalls import thrash
 from benchmarks.simulation.runner import Simulation
-from costage.broker.cache import eviction, staging
 from costage.model.jobs import JobKind
-from costage.protocol.admin_api import SetJobPriority
+from costage.protocol.api.admin_api import SetJobPriority
+from costage.scheduler.cache import eviction, staging
 from costage.testbed.topology import Server, Site, Tape
 
 ONE_CACHE_SITES = (Site("archive", 0, (Server(capacity=10**6),)), Site("east", 20, (Server(count=5, capacity=10**9),)))

@@ -6,8 +6,8 @@ from costage.model.errors import AccessDeniedError, ConflictError, PathNotFoundE
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec, Notice, NoticeKind
 from costage.model.records import Dataset, Output
-from costage.protocol.job_api import CancelJob, GetJob, ListJobs, SubmitJob
-from costage.protocol.user_api import RemoveOutput, SetShare
+from costage.protocol.api.job_api import CancelJob, GetJob, ListJobs, SubmitJob
+from costage.protocol.api.user_api import RemoveOutput, SetShare
 
 PUBLIC_READER = Identity("demo", ("storage.read:/data/public", "storage.stage:/data/public"))
 

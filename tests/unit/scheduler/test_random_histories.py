@@ -11,10 +11,10 @@ from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobState, RevokePolicy
 from costage.model.records import Output
 from costage.model.state import Delta
-from costage.protocol.job_api import CancelJob, RetryJob
-from costage.protocol.user_api import RemoveOutput
-from costage.store import log
+from costage.protocol.api.job_api import CancelJob, RetryJob
+from costage.protocol.api.user_api import RemoveOutput
 from costage.store.codec import encode_value
+from costage.store.log import deltas as log
 from costage.testbed.topology import Tape
 
 DATASETS = ("/data/a", "/data/b", "/data/c", "/data/*/000[01]", "/data/a/0000")

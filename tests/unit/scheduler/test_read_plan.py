@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from costage.broker.admission.read_planner import ReadPlanner
-from costage.broker.tape.read_plan import ModelGroup, ModelJob, ModelSite, ReadModel, ReadPlanSearch, Schedule
+from costage.scheduler.tape.read_plan import ModelGroup, ModelJob, ModelSite, ReadModel, ReadPlanSearch, Schedule
+from costage.scheduler.tape.read_planner import ReadPlanner
 
 
 def build_model(jobs, groups, site_capacity=10.0):

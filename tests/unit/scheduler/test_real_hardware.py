@@ -8,7 +8,7 @@ from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
 from benchmarks.simulation.tape import MountPolicy
 from costage.model.errors import JobRefusedError
 from costage.model.jobs import JobKind, JobSpec
-from costage.protocol.job_api import CancelJob
+from costage.protocol.api.job_api import CancelJob
 from costage.testbed.topology import LinkConditions, Server, Site, Tape, Topology
 
 HOSTS = (Server(count=20, capacity=10**9, rate=200e6, disks_per_host=4),)

@@ -3,8 +3,8 @@
 import pytest
 
 from costage.model.records import UserPolicy
-from costage.protocol.admin_api import SetUserPolicy
-from costage.protocol.job_api import CancelJob
+from costage.protocol.api.admin_api import SetUserPolicy
+from costage.protocol.api.job_api import CancelJob
 from costage.testbed.topology import Tape
 from tests.unit.scheduler.test_full_cache import ONE_CACHE_SITES
 

@@ -8,9 +8,9 @@ from costage.model.errors import ConflictError
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
 from costage.model.records import DiscardedResult, StateSource
-from costage.protocol.job_api import RetryJob
+from costage.protocol.api.job_api import RetryJob
 from costage.store import backup
-from costage.store.log import LoggedState
+from costage.store.log.deltas import LoggedState
 
 
 @pytest.fixture

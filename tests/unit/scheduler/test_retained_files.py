@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
-from costage.broker.admission import rounds
-from costage.broker.admission.space import MAX_OVERTAKE_COUNT
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec
-from costage.protocol.mover_api import MoverReport
-from costage.protocol.stage_api import StageFiles
+from costage.protocol.api.mover_api import MoverReport
+from costage.protocol.api.stage_api import StageFiles
+from costage.scheduler.admission import rounds
+from costage.scheduler.admission.space import MAX_OVERTAKE_COUNT
 from costage.testbed.topology import Server, Site, Tape, Topology
 
 SITES = (

@@ -8,8 +8,8 @@ from costage.model.jobs import JobState
 from costage.model.records import FileFailure
 from costage.model.segments import Segment
 from costage.model.tasks import encode_task_set, list_unfinished_tasks, split_tasks
-from costage.protocol.job_api import CancelJob, RetryJob
-from costage.protocol.service_api import AgentReport, JobReport
+from costage.protocol.api.job_api import CancelJob, RetryJob
+from costage.protocol.api.service_api import AgentReport, JobReport
 from tests.unit.scheduler.test_tape_changes import commit_segment
 
 

@@ -8,15 +8,15 @@ from msgspec.structs import replace
 
 from benchmarks.goodput.workload import File
 from benchmarks.simulation.cluster_model import ClusterModel, build_model_config
-from costage.broker.admission.space import MAX_OVERTAKE_COUNT
-from costage.broker.cache.eviction import UNNEEDED, UNRETAINED, Allowance, Candidates
 from costage.broker.jobs.reasons import Reason
 from costage.broker.jobs.specs import MAX_TIME_LIMIT
 from costage.model.errors import ConflictError, JobRefusedError
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec, RevokePolicy
-from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
-from costage.protocol.stage_api import StageFiles
+from costage.protocol.api.job_api import CancelJob, ResourceChanges, RetryJob
+from costage.protocol.api.stage_api import StageFiles
+from costage.scheduler.admission.space import MAX_OVERTAKE_COUNT
+from costage.scheduler.cache.eviction import UNNEEDED, UNRETAINED, Allowance, Candidates
 from costage.testbed.topology import LinkConditions, Server, Site, Tape, Topology
 from tests.unit.scheduler.test_full_cache import ONE_CACHE_SITES
 

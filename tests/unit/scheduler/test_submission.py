@@ -6,9 +6,9 @@ from costage.model.errors import AccessDeniedError, ConflictError, JobRefusedErr
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, JobSpec, JobState
 from costage.model.records import UserPolicy
-from costage.protocol.admin_api import SetJobPriority, SetUserPolicy
-from costage.protocol.job_api import CancelJob, ListJobs, RetryJob, SubmitJob
-from costage.protocol.service_api import AgentReport, JobReport
+from costage.protocol.api.admin_api import SetJobPriority, SetUserPolicy
+from costage.protocol.api.job_api import CancelJob, ListJobs, RetryJob, SubmitJob
+from costage.protocol.api.service_api import AgentReport, JobReport
 
 
 @pytest.mark.parametrize(

@@ -6,20 +6,20 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from costage.broker.registrar import build_removal, build_segment
-from costage.broker.tape.clock import LeaderClock, extend_recall_windows
+from costage.broker.names.registrar import build_removal, build_segment
 from costage.model.errors import UnavailableError
 from costage.model.identity import Identity
 from costage.model.records import FileFailure, RecallCause
 from costage.model.segments import ArchiveFile, CatalogSegment
 from costage.model.state import ClusterState
 from costage.model.tasks import list_unfinished_tasks, split_tasks
-from costage.protocol.job_api import CancelJob, RetryJob
-from costage.protocol.mover_api import MoverReport, RecallResult
-from costage.protocol.stage_api import StageFiles
-from costage.protocol.tape_api import ListRecalls, RetryRecalls
-from costage.store.dumps import DumpOptions, convert_row
-from costage.store.registration import SortedFiles
+from costage.protocol.api.job_api import CancelJob, RetryJob
+from costage.protocol.api.mover_api import MoverReport, RecallResult
+from costage.protocol.api.stage_api import StageFiles
+from costage.protocol.api.tape_api import ListRecalls, RetryRecalls
+from costage.scheduler.tape.clock import LeaderClock, extend_recall_windows
+from costage.store.catalog.dumps import DumpOptions, convert_row
+from costage.store.catalog.registration import SortedFiles
 from costage.testbed.topology import Tape
 
 PATH = "/data/a/0003"
@@ -161,7 +161,7 @@ def test_order_is_held_after_a_spool_loss_until_the_destination_is_inspected_or_
 
 def test_delayed_delta_does_not_move_the_estimate_of_the_leaders_clock(monkeypatch):
     clock = LeaderClock(state := ClusterState())
-    monkeypatch.setattr("costage.broker.tape.clock.time", SimpleNamespace(monotonic=iter([5, 45, 50, 50]).__next__))
+    monkeypatch.setattr("costage.scheduler.tape.clock.time", SimpleNamespace(monotonic=iter([5, 45, 50, 50]).__next__))
     for state.time in (1000, 1010):
         clock.record_state_time()
     assert clock.estimate_time() == 1045

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from costage.agent.storage.provisional import ProvisionalReplicas, issue_receipt
-from costage.broker.archiver import expire_job_segments, iterate_archivals
 from costage.broker.jobs.repetitions import check_repetition
+from costage.broker.names.archiver import expire_job_segments, iterate_archivals
 from costage.client import jobs
 from costage.model.errors import (
     AuthenticationError,
@@ -26,13 +26,13 @@ from costage.model.jobs import NOT_RESUMABLE_CODE, TASKS_LOST_CODE, JobKind, Job
 from costage.model.records import ReplicaState, StateSource, UserPolicy
 from costage.model.segments import JOB_HISTORY_RETENTION, CatalogSegment, Segment, SegmentKind
 from costage.model.tasks import encode_task_set, find_counted_attempts
-from costage.protocol.admin_api import SetUserPolicy
-from costage.protocol.job_api import CancelJob, ResourceChanges, RetryJob
-from costage.protocol.service_api import AgentReport, JobReport
-from costage.protocol.upload_api import CommitUpload, FinishTask, ReserveUpload, UploadSpec
-from costage.protocol.user_api import RemoveOutput, RenameOutput
-from costage.store.pages import find_changed_pages
-from costage.store.recovery import begin_recovery
+from costage.protocol.api.admin_api import SetUserPolicy
+from costage.protocol.api.job_api import CancelJob, ResourceChanges, RetryJob
+from costage.protocol.api.service_api import AgentReport, JobReport
+from costage.protocol.api.upload_api import CommitUpload, FinishTask, ReserveUpload, UploadSpec
+from costage.protocol.api.user_api import RemoveOutput, RenameOutput
+from costage.store.log.pages import find_changed_pages
+from costage.store.log.recovery import begin_recovery
 
 USER = Identity("demo")
 ROOT = "/outputs/demo"

@@ -4,8 +4,8 @@ import pytest
 
 from costage.model.jobs import TASKS_LOST_CODE, JobKind, JobState
 from costage.model.tasks import count_task_set, decode_task_set, encode_task_set
-from costage.protocol.job_api import CancelJob, RetryJob
-from costage.protocol.service_api import AgentReport, JobReport
+from costage.protocol.api.job_api import CancelJob, RetryJob
+from costage.protocol.api.service_api import AgentReport, JobReport
 from costage.testbed.topology import Server, Site, Tape
 
 SERVERS = (Server(count=5, capacity=10**9),)

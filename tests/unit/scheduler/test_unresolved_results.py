@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from costage.model.errors import ConflictError
 from costage.model.jobs import JobState
-from costage.protocol.job_api import ResourceChanges, RetryJob
+from costage.protocol.api.job_api import ResourceChanges, RetryJob
 from tests.unit.scheduler.test_task_outputs import (  # noqa: F401
     ROOT,
     USER,

@@ -15,8 +15,8 @@ from costage.model.jobs import Job, JobSpec, JobState, JobStatus
 from costage.model.records import Output
 from costage.model.segments import CatalogSegment, Segment, SegmentKind
 from costage.model.state import ClusterState
-from costage.store.catalog import Catalog
-from costage.store.namespace import Namespace
+from costage.store.catalog.index import Catalog
+from costage.store.names.namespace import Namespace
 from costage.worker.directory.outputs import find_outputs
 from costage.worker.directory.private_directory import PrivateDirectory
 from costage.worker.errors import ShareError

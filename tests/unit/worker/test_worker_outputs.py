@@ -13,7 +13,7 @@ import pytest
 
 from costage.client.write import output
 from costage.model.errors import QuotaExceededError
-from costage.protocol.upload_api import MAX_INLINE_SIZE
+from costage.protocol.api.upload_api import MAX_INLINE_SIZE
 from costage.worker.directory.outputs import find_outputs
 from costage.worker.directory.publication import publish_outputs
 from costage.worker.directory.run_versions import RunVersions

@@ -17,7 +17,7 @@ from aiohttp.typedefs import Handler
 from costage.access.gateway.context import CLIENT
 from costage.client.session import Session, current_caller_check, current_revision_check
 from costage.model.errors import CostageError, UnavailableError
-from costage.protocol.conditions import Revision
+from costage.protocol.rpc.conditions import Revision
 
 _MAX_SILENCE = 1.0
 """A client that has been silent for longer is probed. It may have closed its connection behind a partition."""

@@ -25,7 +25,7 @@ from costage.client.session import current_caller_check
 from costage.model.errors import CostageError
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import Buffer
-from costage.protocol.user_api import Entry, LocateFiles
+from costage.protocol.api.user_api import Entry, LocateFiles
 
 CONTENT_TYPE = "application/octet-stream"
 _VECTOR_BATCH_SIZE = 4 * BLOCK_SIZE

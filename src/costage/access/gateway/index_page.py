@@ -9,7 +9,7 @@ from aiohttp import web
 
 from costage.access.gateway.listings import send_listing
 from costage.model.units import format_size
-from costage.protocol.user_api import Entry
+from costage.protocol.api.user_api import Entry
 
 _HEADER = """<!DOCTYPE html>
 <meta name="viewport" content="width=device-width, initial-scale=1">

@@ -23,9 +23,9 @@ from costage.client.session import Session, decode_reservation_claim
 from costage.client.worker_share import UNKNOWN_CALLER_ID, WorkerId, current_worker
 from costage.model import errors
 from costage.model.identity import Identity
-from costage.protocol import rpc_base
-from costage.protocol.gateway_api import GatewayFailure, GetLastFailure
-from costage.protocol.worker_api import ReportGatewayUse
+from costage.protocol.api.gateway_api import GatewayFailure, GetLastFailure
+from costage.protocol.api.worker_api import ReportGatewayUse
+from costage.protocol.rpc import base as rpc_base
 
 _READ_METHODS = ("GET", "HEAD", "PROPFIND")
 _MAX_ATTEMPT_COUNT = 100_000

@@ -7,7 +7,7 @@ from functools import partial
 from aiohttp import web
 
 from costage.access.gateway.context import CLIENT, get_path, run_query
-from costage.protocol.user_api import MAX_LISTING_ENTRY_COUNT, Entry, ListDirectory
+from costage.protocol.api.user_api import MAX_LISTING_ENTRY_COUNT, Entry, ListDirectory
 
 
 async def send_listing(

@@ -10,8 +10,8 @@ from costage.access.gateway.context import run_query
 from costage.client.client import Client
 from costage.client.read.file import InputFile
 from costage.model.identity import Identity
-from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
-from costage.protocol.user_api import Entry
+from costage.protocol.api.tape_api import ARCHIVE_LOOKUP_LIFETIME
+from costage.protocol.api.user_api import Entry
 
 _FILE_LIFETIME = 10.0
 """It delays the release of a removed output's space."""

@@ -6,7 +6,7 @@ from costage.access.entries import get_change_time, get_version
 from costage.access.gateway.context import CLIENT, get_path, run_query
 from costage.access.gateway.headers import join_header_lines
 from costage.model.errors import PathNotFoundError, UsageError
-from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
+from costage.protocol.api.user_api import ABSENT_CONTENT_ID, Entry
 
 
 def format_etag(entry: Entry) -> str:

@@ -22,7 +22,7 @@ from costage.access.gateway.uploads import BODY_IDLE_TIMEOUT, prepare_upload, re
 from costage.client.write.upload import Uploader
 from costage.model.config import GatewayConfig
 from costage.model.errors import CostageError, PathExistsError
-from costage.protocol.tls import CA_CERTIFICATE_FILE
+from costage.protocol.auth.tls import CA_CERTIFICATE_FILE
 
 MARKER_INTERVAL = 5.0
 _MAX_REDIRECT_COUNT = 10

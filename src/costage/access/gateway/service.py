@@ -28,10 +28,10 @@ from costage.model import errors
 from costage.model.config import GatewayConfig, load_config
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.versions import OWN_RELEASE
-from costage.protocol.rpc_base import CONTENT_TYPE, GetRelease, get_request_path
-from costage.protocol.rpc_server import IDLE_CONNECTION_TIMEOUT, get_http_status
-from costage.protocol.tls_socket import create_bulk_server_context
-from costage.protocol.tokens import TokenVerifier
+from costage.protocol.auth.tls_socket import create_bulk_server_context
+from costage.protocol.auth.tokens import TokenVerifier
+from costage.protocol.rpc.base import CONTENT_TYPE, GetRelease, get_request_path
+from costage.protocol.rpc.server import IDLE_CONNECTION_TIMEOUT, get_http_status
 
 _THREAD_COUNT = 8 * MAX_USER_REQUEST_COUNT
 """The client blocks, so each active request can occupy a thread."""

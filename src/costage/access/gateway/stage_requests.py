@@ -23,7 +23,7 @@ from costage.model.errors import (
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
 from costage.model.paths import normalize_path
-from costage.protocol.user_api import StatPaths, StatResult
+from costage.protocol.api.user_api import StatPaths, StatResult
 
 RETENTION_TIME = 7 * 86400.0
 """How long a request is kept after its last poll."""

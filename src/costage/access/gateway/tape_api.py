@@ -12,7 +12,7 @@ from costage.access.gateway.context import CLIENT, IDENTITY, run_query
 from costage.access.gateway.stage_requests import StageRequest, StageRequestStore, start_request, stat_paths
 from costage.model.errors import AccessDeniedError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
-from costage.protocol.user_api import StatResult
+from costage.protocol.api.user_api import StatResult
 
 PREFIX = "/api/v1"
 MAX_PATH_COUNT = 10_000

@@ -14,8 +14,8 @@ from costage.access.gateway.callers import require_presence
 from costage.access.gateway.context import CLIENT, IDENTITY
 from costage.access.gateway.job_reads import JobReads, TaskRecorder, call_agent, get_read_path
 from costage.client.client import Client
-from costage.protocol.rpc_base import GetIdentity
-from costage.protocol.tokens import TokenVerifier, parse_bearer_header
+from costage.protocol.auth.tokens import TokenVerifier, parse_bearer_header
+from costage.protocol.rpc.base import GetIdentity
 
 MAX_USER_REQUEST_COUNT = 256
 """In progress in one process. Further requests wait, since a program might skip a file that is refused."""

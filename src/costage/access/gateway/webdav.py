@@ -16,8 +16,8 @@ from costage.access.gateway.preconditions import check_listed_files, fetch_expec
 from costage.client.copying import copy_file
 from costage.model.errors import PathExistsError, PathIsDirectoryError, PathNotFoundError, UsageError
 from costage.model.paths import is_within
-from costage.protocol.upload_api import CheckOutputName
-from costage.protocol.user_api import Entry, RemoveOutput, RenameOutput
+from costage.protocol.api.upload_api import CheckOutputName
+from costage.protocol.api.user_api import Entry, RemoveOutput, RenameOutput
 
 METHODS = ("OPTIONS", "GET", "HEAD", "PUT", "DELETE", "PROPFIND", "MKCOL", "MOVE", "COPY")
 _MULTISTATUS_HEADER = '<?xml version="1.0" encoding="utf-8"?>\n<D:multistatus xmlns:D="DAV:">'

@@ -12,8 +12,8 @@ import time
 from costage.client.queries import run_query
 from costage.client.session import Session
 from costage.model.errors import CostageError
-from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
-from costage.protocol.user_api import GetArchiveVersion
+from costage.protocol.api.tape_api import ARCHIVE_LOOKUP_LIFETIME
+from costage.protocol.api.user_api import GetArchiveVersion
 
 LISTED_NAME_TIME = 10.0
 """How long the kernel keeps the names of a large listing. A new version blocks the directory that long."""

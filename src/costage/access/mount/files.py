@@ -33,9 +33,9 @@ from costage.client.worker_share import get_task_index
 from costage.model.errors import ConflictError, CostageError, PathNotFoundError, VersionConflictError
 from costage.model.paths import is_output_path
 from costage.model.records import Output
+from costage.protocol.api.user_api import ABSENT_CONTENT_ID, Entry, build_incomplete_error
 from costage.protocol.incidents import record_incident
 from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
-from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry, build_incomplete_error
 
 _ResultT = TypeVar("_ResultT")
 _COMPLETION_TIMEOUT = 30.0

@@ -9,7 +9,7 @@ from costage.access.mount.nodes import Node, NodeTable
 from costage.access.mount.tree import Tree
 from costage.model.paths import is_within
 from costage.model.processes import get_program_name
-from costage.protocol.user_api import Entry, Listing
+from costage.protocol.api.user_api import Entry, Listing
 
 _LISTING_PROGRAMS = ("ls", "du", "tree")
 """Their whole run is one listing, so its result stays valid for them. Other programs may have learned of a change."""

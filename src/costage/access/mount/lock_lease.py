@@ -10,8 +10,8 @@ from collections.abc import Callable, Iterator
 
 from costage.client.session import BROKER_ATTEMPT_TIMEOUT, Session, current_caller_check
 from costage.model.errors import CostageError, UnavailableError
-from costage.protocol.locks import LOCK_LEASE_DURATION, LOCK_RENEWAL_INTERVAL, LockReply, PathLock
-from costage.protocol.user_api import UpdateLocks
+from costage.protocol.api.locks import LOCK_LEASE_DURATION, LOCK_RENEWAL_INTERVAL, LockReply, PathLock
+from costage.protocol.api.user_api import UpdateLocks
 
 INTERRUPT_POLL_INTERVAL = 0.05
 _CALL_TIMEOUT = BROKER_ATTEMPT_TIMEOUT + 2

@@ -18,7 +18,7 @@ from costage.access.mount.lock_lease import INTERRUPT_POLL_INTERVAL, LockLease
 from costage.access.mount.nodes import Node
 from costage.client.session import Session, current_caller_check
 from costage.model.paths import is_output_path
-from costage.protocol.locks import LockReply, PathLock, has_wait_cycle
+from costage.protocol.api.locks import LockReply, PathLock, has_wait_cycle
 
 _RELEASE_TIMEOUT = 0.5
 """`close` returns before its RELEASE is handled, so a non-blocking request waits this long for a conflict to end."""

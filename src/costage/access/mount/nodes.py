@@ -25,8 +25,8 @@ from costage.client.read.file import InputFile
 from costage.client.worker_share import UNKNOWN_CALLER_ID, get_task_index, get_worker_id
 from costage.model.paths import is_output_path
 from costage.model.records import Output
-from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
-from costage.protocol.user_api import Entry
+from costage.protocol.api.tape_api import ARCHIVE_LOOKUP_LIFETIME
+from costage.protocol.api.user_api import Entry
 
 MAX_FILE_NODE_COUNT = 200_000
 """About 200 MB. The kernel answers the ESTALE for a discarded node with a new lookup, which a directory cannot have."""

@@ -30,8 +30,8 @@ from costage.client.reservation_monitor import get_monitor
 from costage.model.errors import PathNotFoundError
 from costage.model.linux import get_cached_file_identity
 from costage.model.paths import OUTPUT_ROOT, normalize_path
-from costage.protocol.rpc_base import GetIdentity
-from costage.protocol.user_api import ABSENT_CONTENT_ID, Entry
+from costage.protocol.api.user_api import ABSENT_CONTENT_ID, Entry
+from costage.protocol.rpc.base import GetIdentity
 
 _MAX_BACKGROUND_REQUEST_COUNT = 1024
 """Page faults are background requests. At the default of 12, a few cold files would block those of all others."""

@@ -15,7 +15,7 @@ from costage.client.reservation_monitor import get_monitor, refuse_read
 from costage.client.session import Session
 from costage.client.worker_share import WorkerId, current_worker, get_worker_id
 from costage.model.errors import PathNotFoundError
-from costage.protocol.user_api import build_incomplete_error
+from costage.protocol.api.user_api import build_incomplete_error
 
 REQUESTER_HANDLE_ID = 0
 

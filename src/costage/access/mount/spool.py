@@ -20,9 +20,9 @@ from costage.client.write.updates import UpdateUploader
 from costage.model.errors import VersionConflictError
 from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
+from costage.protocol.api.user_api import ABSENT_CONTENT_ID, RenameOutput, StatPath
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
 from costage.protocol.unfinished_outputs import mark_output, remove_own_marker, unmark_output
-from costage.protocol.user_api import ABSENT_CONTENT_ID, RenameOutput, StatPath
 
 _RECENT_SAVE_COUNT = 16
 

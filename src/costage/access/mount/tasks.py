@@ -11,7 +11,7 @@ from costage.client.read.file import announce_files, announce_next_files
 from costage.client.session import Session
 from costage.client.worker_share import assign_run, assign_task
 from costage.model.paths import is_output_path
-from costage.protocol.worker_api import NextFiles, RunStart, TaskStart
+from costage.protocol.api.worker_api import NextFiles, RunStart, TaskStart
 
 
 def follow_task_starts(session: Session, tree: Tree, page_cache: PageCache) -> None:

@@ -16,10 +16,8 @@ from costage.client.queries import run_query
 from costage.client.reservation_monitor import refuse_read
 from costage.model.errors import CostageError, PathNotFoundError, UnavailableError
 from costage.model.paths import is_output_path, is_within
-from costage.protocol.rpc_base import Request
-from costage.protocol.unfinished_outputs import unmark_output
-from costage.protocol.upload_api import CheckOutputName
-from costage.protocol.user_api import (
+from costage.protocol.api.upload_api import CheckOutputName
+from costage.protocol.api.user_api import (
     ABSENT_CONTENT_ID,
     MAX_LOCATE_PATH_COUNT,
     Entry,
@@ -31,6 +29,8 @@ from costage.protocol.user_api import (
     RenameOutput,
     StatPath,
 )
+from costage.protocol.rpc.base import Request
+from costage.protocol.unfinished_outputs import unmark_output
 
 _ResultT = TypeVar("_ResultT")
 _CONFIRMATION_TIMEOUT = 3.0

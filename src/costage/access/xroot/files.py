@@ -22,8 +22,8 @@ from costage.model import errors
 from costage.model.checksums import get_algorithm, parse_algorithm
 from costage.model.paths import is_output_path
 from costage.model.striping.geometry import BLOCK_SIZE
-from costage.protocol.upload_api import CheckOutputName
-from costage.protocol.user_api import MAX_LISTING_ENTRY_COUNT, Entry
+from costage.protocol.api.upload_api import CheckOutputName
+from costage.protocol.api.user_api import MAX_LISTING_ENTRY_COUNT, Entry
 
 MAX_FILE_COUNT = 16384
 MAX_OUTPUT_COUNT = 256

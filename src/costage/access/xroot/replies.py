@@ -11,7 +11,7 @@ from costage.access.xroot.requests import UnsupportedError
 from costage.model import errors
 from costage.model.paths import is_output_path
 from costage.model.striping.tags import Buffer
-from costage.protocol.user_api import Entry
+from costage.protocol.api.user_api import Entry
 
 HEADER = struct.Struct(">HHi")
 """The stream id, the status and the length."""

@@ -14,14 +14,14 @@ import msgspec
 from msgspec.structs import replace
 
 from costage.agent.compute import journal, records
-from costage.agent.compute.backend import ComputeBackend, PilotGroup, PilotStatus, Submission
+from costage.agent.compute.backends.base import ComputeBackend, PilotGroup, PilotStatus, Submission
 from costage.agent.compute.directories import AttemptDirectory, LaunchRecord
 from costage.agent.compute.dispatcher import Dispatcher, Effects
 from costage.agent.compute.journal_copies import JournalCopier, JournalCopy
 from costage.agent.compute.progress import JobProgress
 from costage.model.errors import IntegrityError, UnavailableError
 from costage.model.jobs import NOTICE_PERIOD, Notice, TaskGrant, WorkerUsage
-from costage.protocol import pilot_api as api
+from costage.protocol.api import pilot_api as api
 
 SAVE_RETRY_DELAY = 1.0
 KILL_DELAY = 2.0

@@ -9,8 +9,8 @@ import tomli_w
 
 from costage.model.config import load_config
 from costage.model.errors import UsageError
-from costage.protocol.pilot_api import ClientFiles
-from costage.protocol.tls import CA_CERTIFICATE_FILE
+from costage.protocol.api.pilot_api import ClientFiles
+from costage.protocol.auth.tls import CA_CERTIFICATE_FILE
 
 
 class ClientFileCache:

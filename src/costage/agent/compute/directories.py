@@ -8,11 +8,11 @@ from typing import Literal
 
 import msgspec
 
-from costage.agent.compute.backend import Allocation
+from costage.agent.compute.backends.base import Allocation
 from costage.agent.compute.journal import encode_records, read_opening
 from costage.agent.compute.records import AttemptOpened
 from costage.model.durable import create_directory, write_file
-from costage.protocol.pilot_api import Launch, Share
+from costage.protocol.api.pilot_api import Launch, Share
 from costage.worker.directory_trees import measure_directory_size, remove_tree
 
 RETENTION_TIME = 7 * 86400.0

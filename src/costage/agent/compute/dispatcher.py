@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from costage.agent.compute import records
-from costage.agent.compute.backend import SUSPENDED_CODE, Interruption, PilotGroup, PilotStatus
+from costage.agent.compute.backends.base import SUSPENDED_CODE, Interruption, PilotGroup, PilotStatus
 from costage.agent.compute.progress import JobProgress, add_usages
 from costage.agent.compute.task_table import TaskTable
 from costage.model.errors import ConflictError, ProtocolError, UnavailableError
@@ -27,7 +27,7 @@ from costage.model.jobs import (
     WorkerUsage,
 )
 from costage.model.tasks import decode_mask, encode_mask
-from costage.protocol import pilot_api as api
+from costage.protocol.api import pilot_api as api
 
 MAX_MISSED_HEARTBEAT_COUNT = 5
 """A worker that gets no data is starved after this long, and a silent pilot would not say so."""

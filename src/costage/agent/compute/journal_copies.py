@@ -16,7 +16,7 @@ from costage.agent.compute.directories import AttemptDirectory
 from costage.agent.compute.scratch import has_free_space
 from costage.model.durable import create_directory, write_file
 from costage.model.errors import CostageError, UnavailableError, UsageError
-from costage.protocol.worker_api import CopyJournals, JournalPart
+from costage.protocol.api.worker_api import CopyJournals, JournalPart
 
 REQUEST_TIMEOUT = 3.0
 RETRY_DELAY = 2.0

@@ -15,8 +15,8 @@ from costage.agent.compute.directories import AttemptDirectory
 from costage.agent.compute.migration import migrate_directory
 from costage.agent.compute.records import EventReceived
 from costage.model.errors import IntegrityError
-from costage.protocol.job_api import LogChunk, LogCursor, Logs, ReadLogs
-from costage.protocol.pilot_api import STREAMS, LogWritten, TaskStarted, TaskSucceeded
+from costage.protocol.api.job_api import LogChunk, LogCursor, Logs, ReadLogs
+from costage.protocol.api.pilot_api import STREAMS, LogWritten, TaskStarted, TaskSucceeded
 
 MAX_REPLY_SIZE = 4 << 20
 _CACHED_INDEX_COUNT = 512

@@ -14,7 +14,7 @@ from costage.agent.compute.directories import AttemptDirectory
 from costage.agent.compute.journal import encode_records
 from costage.agent.compute.records import EventReceived
 from costage.model.durable import open_atomically
-from costage.protocol.pilot_api import STREAMS, Event, LogWritten, ShareResult, TaskStarted, TaskSucceeded
+from costage.protocol.api.pilot_api import STREAMS, Event, LogWritten, ShareResult, TaskStarted, TaskSucceeded
 
 OLD_LAUNCH_NAME = "launch.json"
 _CHUNK_SIZE = 1 << 20

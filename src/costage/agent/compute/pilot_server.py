@@ -11,10 +11,10 @@ from aiohttp import web
 
 from costage.agent.compute.attempt_run import AttemptRun, PilotConnection
 from costage.model.errors import AuthenticationError, CostageError, ProtocolError
-from costage.protocol import pilot_api as api
-from costage.protocol import rpc_base
-from costage.protocol.rpc_server import get_http_status
-from costage.protocol.tokens import parse_bearer_header
+from costage.protocol.api import pilot_api as api
+from costage.protocol.auth.tokens import parse_bearer_header
+from costage.protocol.rpc import base as rpc_base
+from costage.protocol.rpc.server import get_http_status
 
 _logger = logging.getLogger(__name__)
 

@@ -4,9 +4,9 @@ from typing import Literal
 
 import msgspec
 
-from costage.agent.compute.backend import Interruption
+from costage.agent.compute.backends.base import Interruption
 from costage.model.jobs import RevokePolicy
-from costage.protocol.pilot_api import Command, Event
+from costage.protocol.api.pilot_api import Command, Event
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):

@@ -16,10 +16,8 @@ from costage.model.errors import AccessDeniedError, CostageError, JobNotFoundErr
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobState, JobStatus
 from costage.model.tasks import find_counted_attempts
-from costage.protocol.job_api import Logs, ReadLogs
-from costage.protocol.rpc_server import RequestHandler, current_token, current_transport
-from costage.protocol.tokens import get_token_expiry
-from costage.protocol.worker_api import (
+from costage.protocol.api.job_api import Logs, ReadLogs
+from costage.protocol.api.worker_api import (
     ConfirmReaders,
     CopyJournals,
     IssueJobToken,
@@ -30,7 +28,9 @@ from costage.protocol.worker_api import (
     Reservation,
     WatchReservation,
 )
-from costage.store.follower import StateFollower
+from costage.protocol.auth.tokens import get_token_expiry
+from costage.protocol.rpc.server import RequestHandler, current_token, current_transport
+from costage.store.log.follower import StateFollower
 
 _LOG_DELAY_PER_FOLLOWER, _MAX_LOG_DELAY = 0.005, 1.0
 """With many followers, each gets more lines in fewer replies."""

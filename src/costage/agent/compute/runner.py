@@ -14,21 +14,21 @@ import msgspec
 from msgspec.structs import replace
 
 from costage.agent.compute import directories, scratch
-from costage.agent.compute.accounts import resolve_account
 from costage.agent.compute.attempt_run import SAVE_RETRY_DELAY, AttemptRun
 from costage.agent.compute.attempt_store import AttemptStore
-from costage.agent.compute.backend import BackendOptions, ComputeBackend, Interruption, PilotRequest, Submission
+from costage.agent.compute.backends.accounts import resolve_account
+from costage.agent.compute.backends.base import BackendOptions, ComputeBackend, Interruption, PilotRequest, Submission
+from costage.agent.compute.backends.htcondor import HTCondorBackend, HTCondorOptions
+from costage.agent.compute.backends.launch import build_launch_record, build_opening, list_first_paths
+from costage.agent.compute.backends.local import LocalBackend, LocalOptions
+from costage.agent.compute.backends.slurm import SlurmBackend, SlurmOptions
 from costage.agent.compute.client_files import ClientFileCache
 from costage.agent.compute.directories import AttemptDirectory, LaunchRecord
-from costage.agent.compute.htcondor import HTCondorBackend, HTCondorOptions
 from costage.agent.compute.journal_copies import REQUEST_TIMEOUT, CopyStore, JournalCopier
-from costage.agent.compute.launch import build_launch_record, build_opening, list_first_paths
-from costage.agent.compute.local import LocalBackend, LocalOptions
 from costage.agent.compute.logs import LogSource
 from costage.agent.compute.migration import OLD_LAUNCH_NAME, is_old_directory, migrate_directory
 from costage.agent.compute.progress import JobProgress
 from costage.agent.compute.records import PilotsRequested
-from costage.agent.compute.slurm import SlurmBackend, SlurmOptions
 from costage.agent.compute.tracker import Attempt, JobTracker, RunWorkers, StopWorkers, has_valid_rate
 from costage.agent.monitoring.job_rates import JobRates
 from costage.agent.reservations import Reservations
@@ -39,14 +39,14 @@ from costage.model.identity import Identity
 from costage.model.jobs import TASKS_LOST_CODE, Job, JobState, JobStatus, Notice, NoticeKind, TaskGrant, WorkerUsage
 from costage.model.records import FileInfo
 from costage.model.state import Change
-from costage.protocol.monitoring_api import WorkerTotals
-from costage.protocol.pilot_api import HEARTBEAT_INTERVAL, ClientFiles, Share, Ticket
-from costage.protocol.service_api import JobReport
-from costage.protocol.tokens import DEFAULT_LIFETIME, TokenIssuer
-from costage.protocol.user_api import Locations
-from costage.store.environments import fetch_environment
-from costage.store.etcd import CompactedError
-from costage.store.follower import StateFollower
+from costage.protocol.api.monitoring_api import WorkerTotals
+from costage.protocol.api.pilot_api import HEARTBEAT_INTERVAL, ClientFiles, Share, Ticket
+from costage.protocol.api.service_api import JobReport
+from costage.protocol.api.user_api import Locations
+from costage.protocol.auth.tokens import DEFAULT_LIFETIME, TokenIssuer
+from costage.store.etcd.client import CompactedError
+from costage.store.log.environments import fetch_environment
+from costage.store.log.follower import StateFollower
 
 MAINTENANCE_INTERVAL = 600.0
 """Also between two renewals of a job's token."""

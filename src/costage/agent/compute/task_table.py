@@ -6,7 +6,7 @@ A worker holds its running task and its next one, so no message passes between t
 import itertools
 from collections.abc import Iterable, Iterator
 
-from costage.protocol.pilot_api import AssignTask, ShareResult, WithdrawTask
+from costage.protocol.api.pilot_api import AssignTask, ShareResult, WithdrawTask
 
 
 class TaskTable:

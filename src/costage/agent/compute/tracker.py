@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from costage.agent.compute.backend import Interruption
+from costage.agent.compute.backends.base import Interruption
 from costage.agent.compute.progress import JobProgress
 from costage.model.jobs import (
     NOTICE_PERIOD,
@@ -32,8 +32,8 @@ from costage.model.tasks import (
     list_unfinished_tasks,
     subtract_task_set,
 )
-from costage.protocol.pilot_api import ShareResult
-from costage.protocol.service_api import JobReport
+from costage.protocol.api.pilot_api import ShareResult
+from costage.protocol.api.service_api import JobReport
 from costage.worker.errors import LOSS_CODES
 
 MAX_NOTICE_COUNT = 32

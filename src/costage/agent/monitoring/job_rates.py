@@ -3,7 +3,7 @@
 import collections
 from dataclasses import dataclass, field
 
-from costage.protocol.monitoring_api import JobMeasurement, WorkerTotals
+from costage.protocol.api.monitoring_api import JobMeasurement, WorkerTotals
 
 SAMPLE_INTERVAL = 2.0
 MAX_SAMPLE_COUNT = 120

@@ -11,7 +11,7 @@ from costage.agent.monitoring.problems import is_voting, list_problems, select_s
 from costage.agent.monitoring.snapshot import Snapshot
 from costage.model.jobs import JobState
 from costage.model.records import Server, ServerState
-from costage.protocol.monitoring_api import Overview, Severity
+from costage.protocol.api.monitoring_api import Overview, Severity
 
 _WORKER_METRICS = {
     "worker_read_bytes_total": "Bytes that workers have read.",

@@ -11,8 +11,8 @@ from costage.agent.monitoring.problems import list_problems, select_servers
 from costage.agent.monitoring.snapshot import Snapshot
 from costage.model import units
 from costage.model.jobs import JobKind, JobState, NoticeKind
-from costage.protocol.job_api import JobView
-from costage.protocol.monitoring_api import CacheClass
+from costage.protocol.api.job_api import JobView
+from costage.protocol.api.monitoring_api import CacheClass
 
 PAGE_LENGTH = 20
 RELOAD_SCRIPT = (

@@ -7,9 +7,9 @@ from costage.agent.monitoring.snapshot import Snapshot
 from costage.model.disk_monitor import describe_slow_disk
 from costage.model.records import Server, ServerState
 from costage.model.units import format_count, format_duration, format_rate, format_size
-from costage.protocol.admin_api import ClusterStatus
-from costage.protocol.monitoring_api import Overview, Problem, Severity
-from costage.store.etcd import BACKEND_QUOTA, StatusReply
+from costage.protocol.api.admin_api import ClusterStatus
+from costage.protocol.api.monitoring_api import Overview, Problem, Severity
+from costage.store.etcd.client import BACKEND_QUOTA, StatusReply
 
 _FULL_FRACTION = 0.9
 

@@ -7,11 +7,11 @@ from costage.agent.monitoring.snapshot import COLLECT_TIMEOUT
 from costage.model.config import ClusterConfig, ProcessConfig
 from costage.model.errors import CostageError
 from costage.model.versions import Release
-from costage.protocol.gateway_api import connect_probe
-from costage.protocol.rpc_async import AsyncRpcClient
-from costage.protocol.rpc_base import GetRelease
-from costage.protocol.rpc_server import current_token
-from costage.protocol.rpc_sync import RpcClient
+from costage.protocol.api.gateway_api import connect_probe
+from costage.protocol.rpc.async_client import AsyncRpcClient
+from costage.protocol.rpc.base import GetRelease
+from costage.protocol.rpc.server import current_token
+from costage.protocol.rpc.sync_client import RpcClient
 
 
 async def collect_releases(config: ClusterConfig, client: AsyncRpcClient) -> dict[str, Release | None]:

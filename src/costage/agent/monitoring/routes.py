@@ -29,12 +29,12 @@ from costage.model.errors import (
 from costage.model.identity import Identity
 from costage.model.jobs import JobState
 from costage.model.records import ServerState
-from costage.protocol.job_api import GetJob, ListJobs
-from costage.protocol.monitoring_api import GetHealth, Health
-from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.rpc_server import get_http_status
-from costage.protocol.tokens import TokenVerifier, parse_bearer_header
-from costage.store.follower import StateFollower
+from costage.protocol.api.job_api import GetJob, ListJobs
+from costage.protocol.api.monitoring_api import GetHealth, Health
+from costage.protocol.auth.tokens import TokenVerifier, parse_bearer_header
+from costage.protocol.rpc.async_client import BrokerClient
+from costage.protocol.rpc.server import get_http_status
+from costage.store.log.follower import StateFollower
 
 _SECTION_STATES = {
     "queue": (JobState.QUEUED, JobState.ADMITTED),

@@ -8,16 +8,16 @@ from typing import NamedTuple
 
 from costage.model.config import ClusterConfig, EtcdConfig, ProcessConfig, split_address
 from costage.model.errors import AuthenticationError, CostageError, UnavailableError
-from costage.protocol.admin_api import ClusterStatus, GetClusterStatus
-from costage.protocol.gateway_api import connect_probe
-from costage.protocol.monitoring_api import GetOverview, GetSiteTelemetry, Overview, SiteTelemetry
-from costage.protocol.rpc_async import BrokerClient
-from costage.protocol.rpc_base import ReplyT
-from costage.protocol.store_api import GetPeerStatus, PeerStatus, Position
-from costage.store.etcd import StatusReply
-from costage.store.follower import StateFollower
+from costage.protocol.api.admin_api import ClusterStatus, GetClusterStatus
+from costage.protocol.api.gateway_api import connect_probe
+from costage.protocol.api.monitoring_api import GetOverview, GetSiteTelemetry, Overview, SiteTelemetry
+from costage.protocol.api.store_api import GetPeerStatus, PeerStatus, Position
+from costage.protocol.rpc.async_client import BrokerClient
+from costage.protocol.rpc.base import ReplyT
+from costage.store.etcd.client import StatusReply
+from costage.store.etcd.slow_members import list_slow_members
+from costage.store.log.follower import StateFollower
 from costage.store.peers import STATUS_TIMEOUT
-from costage.store.slow_members import list_slow_members
 
 COLLECT_TIMEOUT = 3.0
 

@@ -12,10 +12,10 @@ from costage.agent.storage.reconciler import StorageReconciler
 from costage.model.config import ClusterConfig, ProcessConfig, split_address
 from costage.model.identity import Identity
 from costage.model.units import format_size
-from costage.protocol.block_admin import ServerStatus
-from costage.protocol.monitoring_api import GetSiteTelemetry, SiteTelemetry, WorkerTotals
-from costage.protocol.pki import list_expiring_certificates
-from costage.protocol.worker_api import WatchReservation
+from costage.protocol.api.monitoring_api import GetSiteTelemetry, SiteTelemetry, WorkerTotals
+from costage.protocol.api.worker_api import WatchReservation
+from costage.protocol.auth.pki import list_expiring_certificates
+from costage.protocol.block.management import ServerStatus
 
 MIN_FREE_SIZE = 500 * 10**6
 """Several of etcd's log files."""

@@ -14,8 +14,8 @@ from costage.model.errors import CostageError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.records import Output, Replica, Server
 from costage.model.state import Change
-from costage.protocol.usage_api import FileUsage, FileUsagePage, GetUsageTotals, ListFileUsage, UserUsage
-from costage.store.follower import StateFollower
+from costage.protocol.api.usage_api import FileUsage, FileUsagePage, GetUsageTotals, ListFileUsage, UserUsage
+from costage.store.log.follower import StateFollower
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 

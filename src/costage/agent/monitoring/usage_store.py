@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from costage.model.errors import UnavailableError
-from costage.protocol.usage_api import FileUsage, FileUsagePage, UserUsage
+from costage.protocol.api.usage_api import FileUsage, FileUsagePage, UserUsage
 from costage.store.database import is_resource_error, open_database, remove_database
 
 DAY = 86400

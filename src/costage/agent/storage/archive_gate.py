@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from costage.agent.storage.replica_index import SiteReplicaIndex
 from costage.model.records import ReplicaState
-from costage.protocol.block import PieceKey
+from costage.protocol.block.frames import PieceKey
 
 
 class ArchiveGate:

@@ -12,8 +12,8 @@ from costage.agent.storage.servers import SiteServer
 from costage.model.errors import CostageError
 from costage.model.id_sets import IdSet
 from costage.model.records import Replica, ReplicaState, ServerState
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import InventoryPage, ListInventory, PieceInfo
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import InventoryPage, ListInventory, PieceInfo
 
 MAX_CONCURRENT_AUDITS = 4
 SCAN_BATCH_SIZE = 2000

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from costage.model.errors import CostageError
-from costage.protocol.block_admin import CopyServer, ManagementRequest
+from costage.protocol.block.management import CopyServer, ManagementRequest
 
 ReplyHandler = Callable[[float, Any], None]
 """Receives the time and the reply, which is a `CostageError` if the call failed."""

@@ -17,8 +17,8 @@ from costage.model.errors import CostageError
 from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
 from costage.model.striping.geometry import Layout
-from costage.protocol.block_admin import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyReplica, CopyResult
-from costage.protocol.capabilities import RequestClass
+from costage.protocol.auth.capabilities import RequestClass
+from costage.protocol.block.management import MAX_UNDIVIDED_COPY_SIZE, CopyFile, CopyReplica, CopyResult
 from costage.transfer.token_bucket import TokenBucket
 from costage.transfer.write.pacer import MAX_SERVER_QUEUE_DELAY
 

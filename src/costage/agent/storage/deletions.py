@@ -12,9 +12,9 @@ from costage.agent.storage.replica_index import get_piece_key
 from costage.agent.storage.servers import ServerPoller
 from costage.model.errors import CostageError
 from costage.model.records import Replica
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, DeletePieces, PieceInfo
-from costage.protocol.service_api import ReplicaKey
+from costage.protocol.api.service_api import ReplicaKey
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import MAX_PIECES_PER_REQUEST, DeletePieces, PieceInfo
 
 RETRY_DELAY = 1.0
 

@@ -8,7 +8,7 @@ from costage.agent.storage.calls import CancelCall, StartCall
 from costage.agent.storage.reconciler import StorageReconciler
 from costage.model.config import ClusterConfig
 from costage.model.state import ClusterState
-from costage.protocol.service_api import AgentReply, AgentReport
+from costage.protocol.api.service_api import AgentReply, AgentReport
 
 _REMOTE_RATE_LIFETIME = 10.0
 

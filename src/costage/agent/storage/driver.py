@@ -11,10 +11,10 @@ from costage.agent.storage.reconciler import StorageReconciler
 from costage.agent.wakeups import wait_for_event
 from costage.model.errors import CostageError
 from costage.model.identity import Identity
-from costage.protocol import block_admin
-from costage.protocol.block import PieceKey
-from costage.protocol.mover_api import AllocateSendRates
-from costage.protocol.user_api import ReportCorruption
+from costage.protocol.api.mover_api import AllocateSendRates
+from costage.protocol.api.user_api import ReportCorruption
+from costage.protocol.block import management as block_admin
+from costage.protocol.block.frames import PieceKey
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 

@@ -20,10 +20,10 @@ from costage.model.placement import ServerIndex
 from costage.model.records import Replica, ReplicaState
 from costage.model.striping.geometry import Layout, count_blocks
 from costage.model.striping.health import Holding, is_recoverable, map_expected_blocks
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, DescribePieces, PieceInfo
-from costage.protocol.conditions import Revision
-from costage.protocol.service_api import ReplicaKey
+from costage.protocol.api.service_api import ReplicaKey
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import MAX_PIECES_PER_REQUEST, DescribePieces, PieceInfo
+from costage.protocol.rpc.conditions import Revision
 
 MAX_BATCH_BLOCK_COUNT = 30_000
 """Bounds the time for which one batch blocks the agent to some tens of milliseconds."""

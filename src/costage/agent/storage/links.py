@@ -11,7 +11,7 @@ from costage.model.config import ClusterConfig
 from costage.model.errors import CostageError
 from costage.model.jobs import JobPlan, JobState, JobStatus
 from costage.model.state import Change, ClusterState
-from costage.protocol.block_admin import ServerStatus, SetLinkRates
+from costage.protocol.block.management import ServerStatus, SetLinkRates
 
 UPDATE_INTERVAL = 1.0
 MIN_UNRESERVED_FRACTION = 0.04

@@ -13,8 +13,8 @@ from costage.model.placement import MAX_CONTENT_ID_OFFSET, OUTPUT_SITE_COUNT, Se
 from costage.model.records import PROVISIONAL_GENERATION_BASE, Replica, compute_provisional_generation
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout, get_stored_size
-from costage.protocol.block import PieceKey
-from costage.protocol.write_receipts import WriteReceipt, sign_receipt
+from costage.protocol.auth.write_receipts import WriteReceipt, sign_receipt
+from costage.protocol.block.frames import PieceKey
 
 WRITE_TIMEOUT = 3.0
 """It also bounds the age of the first site's replies when the commit is forwarded."""

@@ -23,9 +23,9 @@ from costage.model.placement import ServerIndex
 from costage.model.records import Recall, Replica, ReplicaState, Restripe, Server
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import CopyServer, ServerStatus, VerifyPiece
-from costage.protocol.service_api import AgentReport, ReplicaKey
+from costage.protocol.api.service_api import AgentReport, ReplicaKey
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import CopyServer, ServerStatus, VerifyPiece
 
 STRAGGLER_DELAY = 2.0
 """How long after a replica is sealed its slowest server may still be writing, before a repair takes over."""

@@ -8,7 +8,7 @@ from costage.model.file_table import group_by_value
 from costage.model.id_sets import ContentIndex, IdSet
 from costage.model.records import Replica
 from costage.model.state import ClusterState
-from costage.protocol.block import PieceKey
+from costage.protocol.block.frames import PieceKey
 
 
 def get_piece_key(replica: Replica) -> PieceKey:

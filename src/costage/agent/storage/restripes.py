@@ -13,9 +13,9 @@ from costage.agent.storage.servers import ServerPoller
 from costage.agent.storage.surveys import Surveyor
 from costage.model.errors import CostageError
 from costage.model.records import Replica
-from costage.protocol.block_admin import CopyFile, CopyReplica, CopyResult, DescribePieces, PieceInfo
-from costage.protocol.capabilities import RequestClass
-from costage.protocol.service_api import ReplicaKey
+from costage.protocol.api.service_api import ReplicaKey
+from costage.protocol.auth.capabilities import RequestClass
+from costage.protocol.block.management import CopyFile, CopyReplica, CopyResult, DescribePieces, PieceInfo
 
 RESTRIPES_PER_SERVER = 0.5
 RECHECK_INTERVAL = 1.0

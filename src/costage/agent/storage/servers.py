@@ -10,9 +10,9 @@ from costage.agent.storage.usage import UsageTracker
 from costage.model.disk_monitor import describe_slow_disk
 from costage.model.errors import CostageError, UnavailableError
 from costage.model.state import ClusterState
-from costage.protocol.block import SLOW_RATE_FRACTION, DiskError
-from costage.protocol.block_admin import CopyServer, GetStatus, ServerStatus
-from costage.protocol.service_api import REPORT_INTERVAL, ServerHeartbeat
+from costage.protocol.api.service_api import REPORT_INTERVAL, ServerHeartbeat
+from costage.protocol.block.frames import SLOW_RATE_FRACTION, DiskError
+from costage.protocol.block.management import CopyServer, GetStatus, ServerStatus
 
 POLL_INTERVAL = REPORT_INTERVAL
 POLL_TIMEOUT_ROUNDS = 4

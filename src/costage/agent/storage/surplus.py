@@ -9,8 +9,8 @@ from costage.agent.storage.replica_index import get_piece_key
 from costage.agent.storage.servers import ServerPoller, SiteServer
 from costage.model.records import Replica
 from costage.model.state import ClusterState
-from costage.protocol.block_admin import DeleteBlocks
-from costage.protocol.conditions import Condition, Revision
+from costage.protocol.block.management import DeleteBlocks
+from costage.protocol.rpc.conditions import Condition, Revision
 
 MAX_STATE_AGE = 2.0
 """A block may be surplus only in a stale layout, so deletions need a state that was current this recently."""

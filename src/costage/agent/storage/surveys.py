@@ -15,9 +15,9 @@ from costage.model.placement import ServerIndex, is_scattered
 from costage.model.records import Replica, ReplicaState
 from costage.model.striping.geometry import count_blocks
 from costage.model.striping.health import Holding, is_recoverable, map_expected_blocks
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import MAX_PIECES_PER_REQUEST, CopyReplica, CopyServer, DescribePieces, PieceInfo
-from costage.protocol.service_api import ReplicaKey
+from costage.protocol.api.service_api import ReplicaKey
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import MAX_PIECES_PER_REQUEST, CopyReplica, CopyServer, DescribePieces, PieceInfo
 
 RETRY_DELAY = 2.0
 

@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from costage.model.jobs import JobPlan
-from costage.protocol.block_admin import JobLimits, JobUsage, ServerStatus
-from costage.protocol.service_api import DiskLoad
+from costage.protocol.api.service_api import DiskLoad
+from costage.protocol.block.management import JobLimits, JobUsage, ServerStatus
 
 AVERAGING_TIME = 4.0
 """Longer than a sequential worker takes for a run, whose disk time comes at once."""

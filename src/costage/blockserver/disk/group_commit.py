@@ -7,9 +7,9 @@ from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.meter import SEEK_TIME, TRANSFER_RATE
 from costage.blockserver.disk.operations import DiskAccount
 from costage.blockserver.disk.store import PendingWrite
-from costage.protocol.block import DiskError, PieceKey
-from costage.protocol.block_admin import SmallPiece
-from costage.protocol.capabilities import RequestClass
+from costage.protocol.auth.capabilities import RequestClass
+from costage.protocol.block.frames import DiskError, PieceKey
+from costage.protocol.block.management import SmallPiece
 
 MAX_BUSY_FRACTION = 0.25
 """Back-to-back syncs would take all of a hard disk's time at any rate above one piece a seek."""

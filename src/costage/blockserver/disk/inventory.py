@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Iterable
 
-from costage.protocol.block import PieceKey
+from costage.protocol.block.frames import PieceKey
 
 MAX_DAMAGE_COUNT = 10_000
 _KEY = struct.Struct(">QQ")

@@ -11,10 +11,10 @@ import msgspec
 
 from costage.model.durable import create_directory, sync_directory, write_file
 from costage.model.errors import UnavailableError
-from costage.protocol import log_archive
-from costage.protocol.block import DiskError
-from costage.protocol.log_archive import CHUNK_SIZE, RECORD_LENGTH, ArchiveListing, Fence, StoredLog
-from costage.protocol.store_api import Position
+from costage.protocol.api.store_api import Position
+from costage.protocol.block import log_archive
+from costage.protocol.block.frames import DiskError
+from costage.protocol.block.log_archive import CHUNK_SIZE, RECORD_LENGTH, ArchiveListing, Fence, StoredLog
 from costage.store.disk_marker import read_marker, remove_marker, write_marker
 
 _MAX_NAME_COUNT = 10_000

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from costage.blockserver.disk.meter import Segment
 from costage.blockserver.disk.piece import PieceFile
-from costage.protocol.capabilities import RequestClass
+from costage.protocol.auth.capabilities import RequestClass
 from costage.transfer.token_bucket import TokenBucket
 
 SCRUB_PRIORITY = RequestClass.BEST_EFFORT + 1

@@ -20,7 +20,7 @@ from costage.blockserver.disk.meter import RUN_BLOCK_COUNT, Segment
 from costage.model.linux import PageCacheProbe, allocate_range
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import TAGS_SIZE, Buffer, TaggedBlock, count_pages, verify_block
-from costage.protocol.block import MAX_RECORD_SIZE, PieceKey
+from costage.protocol.block.frames import MAX_RECORD_SIZE, PieceKey
 
 FORMAT_VERSION = 1
 

@@ -18,8 +18,8 @@ from xxhash import xxh3_64_intdigest
 from costage.model.durable import sync_directory
 from costage.model.striping.geometry import PAGE_SIZE
 from costage.model.striping.tags import count_pages
-from costage.protocol.block import PieceKey
-from costage.protocol.block_admin import SmallPiece
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.block.management import SmallPiece
 
 MAX_LOG_SIZE = 32 << 20
 MAX_CAPACITY_FRACTION = 0.01

@@ -18,7 +18,7 @@ from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
 from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import PAGE_SIZE
 from costage.model.striping.tags import TAGS_SIZE, TaggedBlock, verify_block
-from costage.protocol.block import SLOW_RATE_FRACTION, PieceKey
+from costage.protocol.block.frames import SLOW_RATE_FRACTION, PieceKey
 
 SCRUB_FRACTION = 0.03
 """The scrubber's part of the server's rate."""

@@ -28,8 +28,8 @@ from costage.model.errors import AccessDeniedError, CostageError, IntegrityError
 from costage.model.linux import start_writeback
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE, get_stored_size
 from costage.model.striping.tags import TaggedBlock, count_pages, verify_block
-from costage.protocol.block import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
-from costage.protocol.block_admin import PieceInfo, SmallPiece
+from costage.protocol.block.frames import BlockMissingError, DiskError, DiskFullError, PieceDeletedError, PieceKey
+from costage.protocol.block.management import PieceInfo, SmallPiece
 
 logger = logging.getLogger(__name__)
 

@@ -15,8 +15,8 @@ from OpenSSL import SSL
 from costage.model.linux import TCP_NOTSENT_LOWAT
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.model.striping.tags import Buffer
-from costage.protocol.block import MIN_UNSENT_LIMIT, cork_socket
-from costage.protocol.tls_socket import TlsSocket
+from costage.protocol.auth.tls_socket import TlsSocket
+from costage.protocol.block.frames import MIN_UNSENT_LIMIT, cork_socket
 
 _TLS_HANDSHAKE_BYTE = b"\x16"
 _RECEIVE_SIZE = 16384

@@ -16,7 +16,8 @@ from costage.blockserver.network.reply import ReadReply
 from costage.model.errors import ProtocolError, UnavailableError
 from costage.model.striping.geometry import BLOCK_SIZE, Layout, count_blocks
 from costage.model.striping.tags import Buffer
-from costage.protocol.block import (
+from costage.protocol.auth.capabilities import CapabilityAuthority, Claims
+from costage.protocol.block.frames import (
     MAX_DECODING_SIZE,
     MAX_SLACK,
     REPLY_HEADER,
@@ -27,7 +28,6 @@ from costage.protocol.block import (
     cork_socket,
     decode_extents,
 )
-from costage.protocol.capabilities import CapabilityAuthority, Claims
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.parts import WHOLE_BLOCK, Part, PartKey, Read

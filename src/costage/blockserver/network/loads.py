@@ -11,8 +11,8 @@ from costage.blockserver.disk.piece import PieceFile
 from costage.blockserver.disk.scans import PieceLoad, PieceScan, find_reading_scan
 from costage.blockserver.network.reply import BlockSegment, ReadReply
 from costage.model.errors import ProtocolError
-from costage.protocol.block import BlockMissingError, PieceKey, ServerBusyError
-from costage.protocol.capabilities import Claims
+from costage.protocol.auth.capabilities import Claims
+from costage.protocol.block.frames import BlockMissingError, PieceKey, ServerBusyError
 
 MAX_LOAD_COUNT = 256
 MAX_SCAN_COUNT = 256

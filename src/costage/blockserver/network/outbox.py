@@ -12,7 +12,8 @@ from costage.blockserver.network.dispatcher import Dispatcher
 from costage.blockserver.network.loads import Loader
 from costage.blockserver.network.reply import NotInMemoryError, ReadReply
 from costage.model.errors import CostageError, ProtocolError
-from costage.protocol.block import (
+from costage.protocol.auth.capabilities import Claims
+from costage.protocol.block.frames import (
     CONNECTION_REQUEST_ID,
     MAX_MESSAGE_SIZE,
     MAX_PENDING_REQUESTS,
@@ -23,7 +24,6 @@ from costage.protocol.block import (
     ServerBusyError,
     get_error_status,
 )
-from costage.protocol.capabilities import Claims
 
 # A queued extent takes about 150 bytes. A connection with nothing queued is exempt from the server's limit.
 MAX_CONNECTION_EXTENTS = 1 << 15

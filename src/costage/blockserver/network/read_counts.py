@@ -3,8 +3,8 @@
 import secrets
 from collections import defaultdict
 
-from costage.protocol.block_admin import ReadCountBatch
-from costage.protocol.capabilities import Claims
+from costage.protocol.auth.capabilities import Claims
+from costage.protocol.block.management import ReadCountBatch
 
 MAX_FILE_COUNT = 20_000
 """While the agent is away, the reads of further files count for their users, but under content id 0."""

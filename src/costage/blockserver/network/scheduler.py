@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from typing import Generic, TypeVar
 
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT
-from costage.protocol.capabilities import Claims, RequestClass
+from costage.protocol.auth.capabilities import Claims, RequestClass
 from costage.transfer.token_bucket import TokenBucket
 
 RESERVED_FACTOR = 1.1

@@ -24,7 +24,8 @@ from costage.blockserver.network.tunnel import Forwarder
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_PARITY_COUNT, get_parity_index, get_parity_number
 from costage.model.striping.tags import TAGS_SIZE, TaggedBlock
-from costage.protocol.block import (
+from costage.protocol.auth.capabilities import PROOF_SIZE, CapabilityAuthority
+from costage.protocol.block.frames import (
     CHALLENGE_SIZE,
     CONNECTION_REQUEST_ID,
     HELLO,
@@ -43,7 +44,6 @@ from costage.protocol.block import (
     decode_request_header,
     parse_decoding,
 )
-from costage.protocol.capabilities import PROOF_SIZE, CapabilityAuthority
 
 logger = logging.getLogger(__name__)
 

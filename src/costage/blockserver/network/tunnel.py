@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from costage.blockserver.network.channel import Channel
 from costage.model.config import split_address
 from costage.model.errors import ProtocolError, UnavailableError
-from costage.protocol.block import (
+from costage.protocol.block.frames import (
     REQUEST_HEADER,
     Operation,
     decode_request_header,

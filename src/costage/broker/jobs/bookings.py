@@ -10,13 +10,13 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from costage.broker.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.inputs import JobInput, JobInputs
 from costage.broker.storage.space import Integers
 from costage.model.jobs import Job, JobPlan, JobState, JobStatus, TaskGrant, find_stop_notice
 from costage.model.tasks import count_tasks, encode_task_set, get_unfinished_tasks, subtract_task_set, unite_task_sets
-from costage.protocol.service_api import JobReport
+from costage.protocol.api.service_api import JobReport
+from costage.scheduler.cache.replica_index import Booleans, ReplicaColumns, SiteMasks
 
 NARROWING_TIME = 60.0
 """A job regains its full width this long after its last starved task."""

@@ -6,7 +6,6 @@ import posixpath
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from costage.broker.cache.replica_index import ReplicaColumns
 from costage.model.errors import AccessDeniedError, JobRefusedError, PathNotFoundError
 from costage.model.identity import Identity
 from costage.model.jobs import Job, JobKind, JobSpec
@@ -14,8 +13,9 @@ from costage.model.paths import OUTPUT_ROOT, is_output_path
 from costage.model.patterns import may_select_path
 from costage.model.shares import PLACEHOLDER, count_file_arguments, list_placeholder_forms
 from costage.model.tasks import split_tasks
-from costage.store.file_columns import FileColumns
-from costage.store.namespace import Namespace
+from costage.scheduler.cache.replica_index import ReplicaColumns
+from costage.store.catalog.file_columns import FileColumns
+from costage.store.names.namespace import Namespace
 
 _MAX_STORED_PATH_COUNT = 100
 _MAX_ARGUMENT_SIZE = 128 * 1024

@@ -5,16 +5,16 @@ from functools import cached_property
 
 import numpy as np
 
-from costage.broker.cache.replica_index import Booleans, ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.storage.space import Integers
-from costage.broker.tape.queue import CartridgeLoad, get_cartridge
 from costage.model.jobs import Job, JobKind, JobStatus
 from costage.model.records import FileInfo
 from costage.model.shares import split_shares, split_workers
 from costage.model.state import Change
 from costage.model.tasks import count_tasks, list_original_indexes, split_tasks
-from costage.store.file_columns import FileColumns
+from costage.scheduler.cache.replica_index import Booleans, ReplicaColumns
+from costage.scheduler.tape.queue import CartridgeLoad, get_cartridge
+from costage.store.catalog.file_columns import FileColumns
 
 _MAX_UNEVEN_FILE_COUNT = 10
 """With more files than this for each worker, shares count as equal."""

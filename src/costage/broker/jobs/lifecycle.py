@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.bookings import Booking, BookingTable, build_proposal
 from costage.broker.jobs.fair_share import FairShare
@@ -39,7 +38,8 @@ from costage.model.tasks import (
     list_unfinished_tasks,
     subtract_task_set,
 )
-from costage.protocol.service_api import JobReport
+from costage.protocol.api.service_api import JobReport
+from costage.scheduler.cache.replica_index import ReplicaColumns
 
 MAX_ATTEMPT_COUNT = 10
 """A revoked job is not requeued after this many attempts."""

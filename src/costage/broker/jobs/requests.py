@@ -6,7 +6,6 @@ from typing import Literal, Protocol
 
 from msgspec.structs import replace
 
-from costage.broker.cache.replica_index import ReplicaColumns
 from costage.broker.context import BrokerContext, Handlers
 from costage.broker.jobs.datasets import (
     can_stage_files,
@@ -29,7 +28,7 @@ from costage.broker.jobs.specs import (
     check_output_size,
     validate_spec,
 )
-from costage.broker.storage.quotas import list_expiry_notices
+from costage.broker.names.quotas import list_expiry_notices
 from costage.broker.storage.task_runs import reopen_unknown_writers
 from costage.broker.tape.catalog_changes import update_replaced_inputs
 from costage.model.errors import (
@@ -55,8 +54,8 @@ from costage.model.tasks import (
     reopen_tasks,
     unite_task_sets,
 )
-from costage.protocol.admin_api import SetJobPriority
-from costage.protocol.job_api import (
+from costage.protocol.api.admin_api import SetJobPriority
+from costage.protocol.api.job_api import (
     MAX_LISTED_JOB_COUNT,
     CancelJob,
     CancelJobs,
@@ -69,8 +68,9 @@ from costage.protocol.job_api import (
     SubmitJob,
     UnpinJob,
 )
-from costage.store.environments import RETRY_WINDOW, may_run_again
-from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT
+from costage.scheduler.cache.replica_index import ReplicaColumns
+from costage.store.log.environments import RETRY_WINDOW, may_run_again
+from costage.store.names.namespace import MAX_SCANNED_ENTRY_COUNT
 
 MAX_QUEUED_JOB_COUNT = 20_000
 MAX_QUEUED_JOB_COUNT_PER_USER = 5_000

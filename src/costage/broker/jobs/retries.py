@@ -26,10 +26,10 @@ from costage.model.tasks import (
     update_excluded_tasks,
 )
 from costage.model.units import format_duration
-from costage.protocol.job_api import ResourceChanges
-from costage.store.job_outputs import require_unchanged_inputs
-from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT, Namespace
-from costage.store.output_names import select_rerun_outputs
+from costage.protocol.api.job_api import ResourceChanges
+from costage.store.names.job_outputs import require_unchanged_inputs
+from costage.store.names.namespace import MAX_SCANNED_ENTRY_COUNT, Namespace
+from costage.store.names.output_names import select_rerun_outputs
 
 
 def require_unread_outputs(context: BrokerContext, job: Job, status: JobStatus) -> None:

@@ -7,7 +7,7 @@ import msgspec
 
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.datasets import JobFiles, summarize_dataset
-from costage.broker.storage.quotas import get_output_quota
+from costage.broker.names.quotas import get_output_quota
 from costage.model.config import ClusterConfig
 from costage.model.errors import JobRefusedError, QuotaExceededError, UsageError
 from costage.model.identity import Identity
@@ -16,7 +16,7 @@ from costage.model.paths import get_job_output_directory
 from costage.model.shares import list_placeholder_forms
 from costage.model.tasks import MAX_TASK_COUNT
 from costage.model.units import format_size
-from costage.protocol.job_api import SubmitJob
+from costage.protocol.api.job_api import SubmitJob
 
 DEFAULT_WORKER_COUNT = 20
 DEFAULT_RATE = 50e6

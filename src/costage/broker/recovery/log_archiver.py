@@ -15,25 +15,25 @@ from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.records import ArchiveStatus, Recall
 from costage.model.segments import CatalogSegment
 from costage.model.state import Change, Delta
-from costage.protocol import admin_api, job_api, upload_api, user_api
-from costage.protocol.log_archive import Fence
-from costage.protocol.mover_api import MoverReport
-from costage.protocol.rpc_base import BrokerRequest, ChangeRequest
-from costage.protocol.service_api import AgentReport
-from costage.protocol.stage_api import StageFiles
-from costage.protocol.store_api import CommitSegments, Position
-from costage.protocol.tape_api import RetryRecalls
-from costage.store import log
+from costage.protocol.api import admin_api, job_api, upload_api, user_api
+from costage.protocol.api.mover_api import MoverReport
+from costage.protocol.api.service_api import AgentReport
+from costage.protocol.api.stage_api import StageFiles
+from costage.protocol.api.store_api import CommitSegments, Position
+from costage.protocol.api.tape_api import RetryRecalls
+from costage.protocol.block.log_archive import Fence
+from costage.protocol.rpc.base import BrokerRequest, ChangeRequest
 from costage.store.codec import decode_value
-from costage.store.environments import ENVIRONMENT_PREFIX, get_environment_key, scan_environments
-from costage.store.etcd import DEFAULT_TIMEOUT, CompactedError
-from costage.store.follower import StateFollower
+from costage.store.etcd.client import DEFAULT_TIMEOUT, CompactedError
+from costage.store.log import deltas as log
+from costage.store.log.environments import ENVIRONMENT_PREFIX, get_environment_key, scan_environments
+from costage.store.log.follower import StateFollower
+from costage.store.log.writer import LogWriter
 from costage.store.log_archive import planner
 from costage.store.log_archive.client import ArchiveClient
 from costage.store.log_archive.copies import CopyWriter, Snapshot, list_segment_ids
 from costage.store.log_archive.format import ArchiveCodec, get_history_id
 from costage.store.log_archive.planner import ArchivePlanner, CommittedDelta
-from costage.store.log_writer import LogWriter
 from costage.transfer.pool import ConnectionPool
 
 _REPLY_TIMEOUT = 2.0

@@ -7,19 +7,19 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from costage.broker.election import Election
+from costage.broker.leader.election import Election
 from costage.model.config import ServerConfig
 from costage.model.errors import NotLeaderError, UnavailableError
 from costage.model.records import StateSource
-from costage.protocol.log_archive import Fence
-from costage.protocol.store_api import Position
-from costage.store.follower import StateFollower
+from costage.protocol.api.store_api import Position
+from costage.protocol.block.log_archive import Fence
+from costage.store.log.follower import StateFollower
+from costage.store.log.recovery import fail_unfinished_jobs
+from costage.store.log.witnesses import find_archived_position
+from costage.store.log.writer import LogWriter
 from costage.store.log_archive.copies import list_segment_ids
 from costage.store.log_archive.format import Chain
 from costage.store.log_archive.reader import ArchiveReader
-from costage.store.log_writer import LogWriter
-from costage.store.recovery import fail_unfinished_jobs
-from costage.store.witnesses import find_archived_position
 from costage.transfer.pool import ConnectionPool
 
 _RETRY_INTERVAL = 0.25

@@ -14,7 +14,7 @@ from costage.model.file_table import FileTable
 from costage.model.identity import Identity
 from costage.model.records import Recovery, Removal, ReplicaRemoval, Server, ServerState
 from costage.model.state import Change, ClusterState
-from costage.protocol.admin_api import FinishSalvage
+from costage.protocol.api.admin_api import FinishSalvage
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 

@@ -1,1 +1,1 @@
-"""Server liveness, layouts, space, replica transitions and outputs."""
+"""Server liveness, layouts, space, replica transitions and uploads."""

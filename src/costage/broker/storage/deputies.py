@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
-from costage.protocol.service_api import AgentReport
+from costage.protocol.api.service_api import AgentReport
 
 DEPUTY_DELAY = 2 * SILENCE_TIMEOUT
 """A deputy audits every server of the site, which the restart of an agent should not cause."""

@@ -16,7 +16,7 @@ from costage.model.identity import Identity
 from costage.model.placement import is_scattered
 from costage.model.records import Replica, ReplicaState
 from costage.model.state import Change
-from costage.protocol.admin_api import ContinueDrain, SetDraining
+from costage.protocol.api.admin_api import ContinueDrain, SetDraining
 
 _LAST_COPIES = "last copies within their recall window"
 _MAX_HAZARD_COUNT = 2000

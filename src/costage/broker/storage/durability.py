@@ -15,7 +15,7 @@ from costage.model.placement import OUTPUT_SITE_COUNT, is_scattered
 from costage.model.records import Replica, ReplicaState, Server, ServerState, Upload, UploadState
 from costage.model.state import Change
 from costage.model.striping.geometry import Layout
-from costage.protocol.admin_api import EndangeredOutput
+from costage.protocol.api.admin_api import EndangeredOutput
 
 _REPAIR_BATCH_SIZE = 100
 _SCAN_PAGE_COUNT = 200

@@ -4,11 +4,9 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from costage.broker.admission.calendars import Resource
-from costage.broker.admission.capacity import CapacityForecast
 from costage.broker.context import BrokerContext
 from costage.broker.jobs.reasons import WaitCause
-from costage.broker.storage.quotas import compute_undrained_output_size, get_free_output_size
+from costage.broker.names.quotas import compute_undrained_output_size, get_free_output_size
 from costage.model.jobs import JobState
 from costage.model.placement import accepts_replicas
 from costage.model.records import ReplicaState, Server, ServerState
@@ -23,6 +21,8 @@ from costage.model.striping.domains import (
     replace_server,
 )
 from costage.model.striping.geometry import Layout
+from costage.scheduler.admission.calendars import Resource
+from costage.scheduler.admission.capacity import CapacityForecast
 
 _MIN_CAPACITY_GAIN = 1.15
 _BALANCED_HOST_COUNT = 5

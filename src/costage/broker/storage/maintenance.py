@@ -7,7 +7,7 @@ from costage.broker.context import BrokerContext
 from costage.model.errors import UsageError
 from costage.model.identity import Identity
 from costage.model.records import Maintenance
-from costage.protocol.admin_api import SetMaintenance
+from costage.protocol.api.admin_api import SetMaintenance
 
 
 def count_unreadable_replicas(context: BrokerContext, site: str, stopped_names: Set[str]) -> int:

@@ -11,7 +11,7 @@ from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.broker.storage.restriping import RestripeManager
 from costage.model.records import Replica, ReplicaRemoval, ReplicaState, Server, ServerState
 from costage.model.state import Change
-from costage.protocol.service_api import AgentReport, ReplicaKey
+from costage.protocol.api.service_api import AgentReport, ReplicaKey
 
 _SCAN_BATCH_SIZE = 2000
 """Replicas examined in one tick, so that the loss of a large site does not stall the broker."""

@@ -10,7 +10,7 @@ from costage.broker.context import BrokerContext
 from costage.model.placement import accepts_replicas, is_scattered
 from costage.model.records import Replica, ReplicaState, Restripe
 from costage.model.state import Change
-from costage.protocol.service_api import AgentReport, ReplicaKey
+from costage.protocol.api.service_api import AgentReport, ReplicaKey
 
 MAX_RESTRIPES_PER_SITE = 256
 _EVICTION_FRACTION = 0.01

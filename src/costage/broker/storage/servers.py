@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.model.records import Server, ServerState
-from costage.protocol.service_api import REPORT_INTERVAL, AgentReport, ServerHeartbeat
+from costage.protocol.api.service_api import REPORT_INTERVAL, AgentReport, ServerHeartbeat
 
 # Probes start early enough to answer before SILENCE_TIMEOUT, so the outage of an agent leaves its servers up.
 _PROBE_DELAY = 2 * REPORT_INTERVAL

@@ -8,8 +8,8 @@ from costage.broker.storage.durability import get_output_allowance
 from costage.model.errors import UploadExpiredError
 from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import PROVISIONAL_GENERATION_BASE, Replica, ReplicaState
-from costage.protocol.upload_api import MAX_BATCH_SIZE, CommitUpload
-from costage.protocol.write_receipts import verify_receipt
+from costage.protocol.api.upload_api import MAX_BATCH_SIZE, CommitUpload
+from costage.protocol.auth.write_receipts import verify_receipt
 
 
 def list_full_sites(context: BrokerContext) -> tuple[str, ...]:

@@ -22,9 +22,9 @@ from costage.model.tasks import (
     subtract_task_set,
     unite_task_sets,
 )
-from costage.store.environments import RETRY_WINDOW, may_run_again
-from costage.store.job_outputs import find_writer_tasks, require_unchanged_inputs
-from costage.store.namespace import MAX_SCANNED_ENTRY_COUNT, Namespace
+from costage.store.log.environments import RETRY_WINDOW, may_run_again
+from costage.store.names.job_outputs import find_writer_tasks, require_unchanged_inputs
+from costage.store.names.namespace import MAX_SCANNED_ENTRY_COUNT, Namespace
 
 MOVED_OUTPUT_PREFIX = "earlier-attempt"
 """It begins both names that `move_aside` uses in a user's directory."""

@@ -7,15 +7,15 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
-from costage.broker.request_guard import RECEIPT_RETENTION
-from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
-from costage.broker.storage.outputs import (
+from costage.broker.leader.request_guard import RECEIPT_RETENTION
+from costage.broker.names.outputs import (
     OutputNames,
     find_first_run,
     has_equal_bytes,
     survives_replacement,
 )
-from costage.broker.storage.quotas import get_output_quota, get_present_quota
+from costage.broker.names.quotas import get_output_quota, get_present_quota
+from costage.broker.storage.durability import choose_output_layouts, get_output_allowance
 from costage.broker.storage.small_outputs import check_space, derive_replicas
 from costage.broker.storage.task_runs import (
     check_task_update,
@@ -45,7 +45,7 @@ from costage.model.records import (
     UploadState,
 )
 from costage.model.units import format_size
-from costage.protocol.upload_api import (
+from costage.protocol.api.upload_api import (
     AbortUpload,
     CommitUpload,
     CommitUploads,

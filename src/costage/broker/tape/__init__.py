@@ -1,1 +1,1 @@
-"""What the broker does about changes and faults of the archive."""
+"""Writes of outputs to tape, and what the broker does about changes and faults of the archive."""

@@ -5,13 +5,13 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext
-from costage.broker.tape.queue import TapeQueue
 from costage.model.jobs import Job, JobStatus
 from costage.model.records import FileFailure, Recall, StaleCatalog
 from costage.model.segments import SegmentKind
 from costage.model.tasks import count_tasks, encode_task_set, update_excluded_tasks
-from costage.protocol.service_api import AgentReport
-from costage.store.namespace import Namespace
+from costage.protocol.api.service_api import AgentReport
+from costage.scheduler.tape.queue import TapeQueue
+from costage.store.names.namespace import Namespace
 
 _BATCH_SIZE = 2000
 """The files that one tick handles, which bounds its time and the size of its delta."""

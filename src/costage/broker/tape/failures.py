@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from costage.broker.context import BrokerContext, Handlers
 from costage.model.identity import Identity
 from costage.model.records import FileFailure
-from costage.protocol.mover_api import MoverReport
-from costage.protocol.tape_api import ListRecalls, RecallOverview, RecallProblem, RetryRecalls
+from costage.protocol.api.mover_api import MoverReport
+from costage.protocol.api.tape_api import ListRecalls, RecallOverview, RecallProblem, RetryRecalls
 
 _RETRY_BATCH_SIZE = 10_000
 

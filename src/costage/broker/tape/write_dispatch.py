@@ -15,12 +15,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
-from costage.broker.tape.queue import TapeQueue
 from costage.broker.tape.write_table import WriteTable
 from costage.model.errors import UnavailableError
 from costage.model.records import Replica, ReplicaLocation
 from costage.model.tape_writes import TapeRequest, TapeRequestState, TapeWrite
-from costage.protocol.mover_api import MoverOrders, MoverReport, WriteOrder, WriteResult
+from costage.protocol.api.mover_api import MoverOrders, MoverReport, WriteOrder, WriteResult
+from costage.scheduler.tape.queue import TapeQueue
 
 MAX_CORRUPT_COUNT = 3
 MAX_ORDER_COUNT = 100

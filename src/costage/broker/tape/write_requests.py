@@ -7,8 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from costage.broker.context import BrokerContext, Handlers
-from costage.broker.storage.outputs import OutputNames
-from costage.broker.tape.queue import TapeQueue
+from costage.broker.names.outputs import OutputNames
 from costage.broker.tape.write_table import WriteTable
 from costage.model.errors import (
     ConflictError,
@@ -23,13 +22,14 @@ from costage.model.placement import derive_request_key
 from costage.model.records import Output, ReplicaState
 from costage.model.segments import ArchiveFile, CatalogSegment, Segment, SegmentKind
 from costage.model.tape_writes import TapeRequest, TapeRequestState, TapeWrite
-from costage.protocol.tape_api import (
+from costage.protocol.api.tape_api import (
     ArchiveOutputs,
     ArchiveStatus,
     CancelArchiving,
     GetArchiveStatus,
     ListArchiveRequests,
 )
+from costage.scheduler.tape.queue import TapeQueue
 
 MAX_REQUEST_FILE_COUNT = 10_000
 """One delta publishes all files of a request."""

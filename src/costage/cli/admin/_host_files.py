@@ -8,7 +8,7 @@ from costage.model.config import ClusterConfig, ProcessConfig, split_address
 from costage.model.errors import UsageError
 from costage.model.imports import LINKED_PYTHON
 from costage.model.roles import get_roles
-from costage.protocol import tls
+from costage.protocol.auth import tls
 
 _TLS_FILES = (tls.SERVICE_CERTIFICATE_FILE, tls.SERVICE_KEY_FILE)
 _CONTROL_FILES = (*_TLS_FILES, tls.CAPABILITY_KEY_FILE, tls.TOKEN_KEY_FILE)

@@ -10,8 +10,8 @@ from costage.client.session import Session
 from costage.model.config import Name, load_config
 from costage.model.errors import UsageError
 from costage.model.identity import ADMIN_USER, Identity, UserName
-from costage.protocol import tls
-from costage.protocol.tokens import TokenIssuer
+from costage.protocol.auth import tls
+from costage.protocol.auth.tokens import TokenIssuer
 
 add_config_option = click.option(
     "--config",

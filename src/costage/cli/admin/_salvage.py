@@ -17,10 +17,10 @@ from costage.model.errors import CostageError, PathExistsError, UnavailableError
 from costage.model.identity import Identity
 from costage.model.paths import OUTPUT_ROOT, normalize_path
 from costage.model.records import UploadManifest
-from costage.protocol.admin_api import FinishSalvage
-from costage.protocol.capabilities import load_cluster_keys
-from costage.protocol.tokens import TokenIssuer
-from costage.store.follower import StateFollower
+from costage.protocol.api.admin_api import FinishSalvage
+from costage.protocol.auth.capabilities import load_cluster_keys
+from costage.protocol.auth.tokens import TokenIssuer
+from costage.store.log.follower import StateFollower
 from costage.store.log_archive.client import connect_block_servers
 from costage.store.salvage import FoundFile, Salvage
 

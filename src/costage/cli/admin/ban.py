@@ -8,8 +8,8 @@ from costage.cli._output import format_count, print_table
 from costage.cli.admin._options import add_config_option, open_admin_session, validate_name
 from costage.model.errors import UsageError
 from costage.model.identity import ADMIN_USER
-from costage.protocol.admin_api import GetClusterStatus, SetBan
-from costage.protocol.job_api import CancelJob, ListJobs
+from costage.protocol.api.admin_api import GetClusterStatus, SetBan
+from costage.protocol.api.job_api import CancelJob, ListJobs
 
 _MAX_REASON_LENGTH = 500
 

@@ -56,7 +56,7 @@ def _name_file_in_errors(file: BinaryIO) -> Iterator[None]:
 def _wait_for_stale_sites(config: ClusterConfig, has_changed_files: bool) -> None:
     import asyncio
 
-    from costage.store.registration import wait_for_stale_sites
+    from costage.store.catalog.registration import wait_for_stale_sites
 
     def announce_sites(sites: tuple[str, ...]) -> None:
         print_message(
@@ -107,9 +107,9 @@ def import_catalog(
     """
     import asyncio
 
-    from costage.store.dump_formats import read_rows
-    from costage.store.dumps import DiskPaths, DumpOptions, convert_rows
-    from costage.store.registration import SortedFiles, register_sorted_files
+    from costage.store.catalog.dump_formats import read_rows
+    from costage.store.catalog.dumps import DiskPaths, DumpOptions, convert_rows
+    from costage.store.catalog.registration import SortedFiles, register_sorted_files
 
     config = load_config(config_path)
     prefix, algorithm = prefix and normalize_path(prefix), algorithm and parse_algorithm(algorithm)
@@ -152,7 +152,7 @@ def remove_entries(path: str, config_path: Path) -> None:
     """
     import asyncio
 
-    from costage.store.registration import remove_path
+    from costage.store.catalog.registration import remove_path
 
     if (path := normalize_path(path)) == "/":
         raise UsageError("invalid path '/': name a file or a directory below the root")

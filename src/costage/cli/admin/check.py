@@ -20,9 +20,9 @@ from costage.model.config import ClusterConfig, ProcessConfig, ServerConfig, loa
 from costage.model.errors import CostageError
 from costage.model.striping.domains import choose_shape, divide_servers
 from costage.model.units import format_size
-from costage.protocol import pki, tls
-from costage.protocol.key_rotation import KeyRotation
-from costage.protocol.tokens import TokenVerifier
+from costage.protocol.auth import pki, tls
+from costage.protocol.auth.key_rotation import KeyRotation
+from costage.protocol.auth.tokens import TokenVerifier
 
 CONNECT_TIMEOUT = 3.0
 CONNECT_THREAD_COUNT = 64
@@ -50,7 +50,7 @@ def check_backends(config: ClusterConfig, processes: list[ProcessConfig]) -> Ite
     """Tape credentials and custom tape backends are checked only if `processes` has a mover: other hosts lack them."""
     # Deferred, because `costage --help` imports every command.
     from costage.agent.compute.runner import create_backend
-    from costage.store.etcd_install import find_etcd
+    from costage.store.etcd.install import find_etcd
     from costage.tape.drive import open_drive, parse_options
     from costage.tape.rest_client import RestOptions
 

@@ -8,8 +8,8 @@ from costage.cli.admin._audit import log_command
 from costage.cli.admin._options import add_config_option
 from costage.model.config import load_config
 from costage.model.errors import UsageError
-from costage.store.disk_guard import compute_fingerprint
 from costage.store.disk_marker import write_marker
+from costage.store.etcd.disk_guard import compute_fingerprint
 
 
 @click.command("confirm-disk")

@@ -11,7 +11,7 @@ from costage.cli.admin._options import add_config_option, open_admin_session
 from costage.cli.admin._targets import resolve_targets
 from costage.model.errors import CostageTimeoutError, UnavailableError
 from costage.model.units import parse_duration
-from costage.protocol.admin_api import ContinueDrain, SetDraining
+from costage.protocol.api.admin_api import ContinueDrain, SetDraining
 
 _POLL_INTERVAL = 1.0
 

@@ -9,7 +9,7 @@ from costage.cli.admin._audit import log_command
 from costage.cli.admin._options import add_config_option
 from costage.model.config import load_config
 from costage.model.errors import UsageError
-from costage.protocol import pki, tls
+from costage.protocol.auth import pki, tls
 
 
 def _print_example(context: click.Context, parameter: click.Parameter, is_requested: bool) -> None:

@@ -17,7 +17,7 @@ from costage.cli.admin.check import check_certificate, check_paths
 from costage.model.config import ClusterConfig, ProcessConfig, load_config
 from costage.model.errors import UsageError
 from costage.model.roles import get_roles
-from costage.protocol import tls
+from costage.protocol.auth import tls
 
 _UNIT_DIRECTORY = Path("/etc/systemd/system")
 

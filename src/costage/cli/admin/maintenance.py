@@ -8,7 +8,7 @@ from costage.cli._output import print_message
 from costage.cli.admin._options import add_config_option, open_admin_session
 from costage.cli.admin._targets import resolve_targets
 from costage.model.units import format_duration, parse_duration
-from costage.protocol.admin_api import SetMaintenance
+from costage.protocol.api.admin_api import SetMaintenance
 
 
 @click.command("maintenance")

@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from costage.cli.admin._options import add_config_option, open_admin_session
-from costage.protocol.admin_api import SetJobPriority
+from costage.protocol.api.admin_api import SetJobPriority
 
 _MAX_PRIORITY = 10**6
 

@@ -13,7 +13,7 @@ from costage.client.session import DEFAULT_CALL_TIMEOUT, Session
 from costage.model.errors import UsageError
 from costage.model.records import UserPolicy
 from costage.model.units import format_size, parse_size
-from costage.protocol.admin_api import GetClusterStatus, SetUserPolicy
+from costage.protocol.api.admin_api import GetClusterStatus, SetUserPolicy
 
 _DEFAULT = "default"
 _MAX_QUOTA = 10**18

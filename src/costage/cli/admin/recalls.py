@@ -6,7 +6,7 @@ import click
 
 from costage.cli._output import format_count, format_time, json_option, print_json, print_table
 from costage.cli.admin._options import add_config_option, open_admin_session
-from costage.protocol.tape_api import ListRecalls, RetryRecalls
+from costage.protocol.api.tape_api import ListRecalls, RetryRecalls
 
 
 @click.command("recalls")

@@ -6,7 +6,7 @@ import click
 
 from costage.cli.admin._options import add_config_option, open_admin_session
 from costage.cli.admin._targets import resolve_targets
-from costage.protocol.admin_api import SetDraining
+from costage.protocol.api.admin_api import SetDraining
 
 
 @click.command("resume")

@@ -17,11 +17,11 @@ from costage.cli.admin.check import CONNECT_THREAD_COUNT, CONNECT_TIMEOUT
 from costage.model.config import ClusterConfig, ProcessConfig, load_config, split_address
 from costage.model.errors import ConflictError
 from costage.model.jobs import PENDING_CODE, JobState
-from costage.protocol import pki, tls
-from costage.protocol.capabilities import load_cluster_keys
-from costage.protocol.job_api import ListJobs
-from costage.protocol.key_rotation import STEPS, KeyRotation
-from costage.protocol.monitoring_api import GetSiteTelemetry
+from costage.protocol.api.job_api import ListJobs
+from costage.protocol.api.monitoring_api import GetSiteTelemetry
+from costage.protocol.auth import pki, tls
+from costage.protocol.auth.capabilities import load_cluster_keys
+from costage.protocol.auth.key_rotation import STEPS, KeyRotation
 
 _MAX_JOB_COUNT = 10_000
 
@@ -63,8 +63,8 @@ def _list_jobs_with_previous_tokens(config_path: Path) -> list[int]:
 
 async def _count_previous_environments(config: ClusterConfig) -> int:
     # Deferred, because `costage --help` imports every command.
-    from costage.store.environments import EnvironmentCipher, scan_environments
-    from costage.store.etcd import connect_etcd
+    from costage.store.etcd.client import connect_etcd
+    from costage.store.log.environments import EnvironmentCipher, scan_environments
 
     cipher = EnvironmentCipher(*load_cluster_keys(config.security_directory))
     async with connect_etcd(config, "") as etcd:

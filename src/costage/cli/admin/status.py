@@ -13,8 +13,8 @@ from costage.client.session import Session
 from costage.model.errors import UnavailableError
 from costage.model.records import ServerState
 from costage.model.units import format_size
-from costage.protocol.admin_api import ClusterStatus
-from costage.protocol.monitoring_api import GetHealth, Health
+from costage.protocol.api.admin_api import ClusterStatus
+from costage.protocol.api.monitoring_api import GetHealth, Health
 
 _FAILOVER_TIMEOUT = 8.0
 

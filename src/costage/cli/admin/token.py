@@ -11,7 +11,7 @@ from costage.model.config import load_config
 from costage.model.errors import UsageError
 from costage.model.identity import DEFAULT_SCOPES, Identity
 from costage.model.units import parse_duration
-from costage.protocol.tokens import TokenIssuer
+from costage.protocol.auth.tokens import TokenIssuer
 
 _MAX_LIFETIME = "366d"
 _SCOPE_PATTERN = re.compile(r"storage\.(read|create|modify|stage|poll):/\S*|compute\.(create|read|modify|cancel)")

@@ -8,7 +8,7 @@ from costage.cli.admin._options import add_config_option, open_admin_session
 from costage.cli.admin.status import fetch_health
 from costage.model.errors import ConflictError
 from costage.model.versions import LATEST_VERSION
-from costage.protocol.admin_api import SetClusterVersion
+from costage.protocol.api.admin_api import SetClusterVersion
 
 
 @click.command("upgrade")

@@ -12,7 +12,7 @@ from costage.cli.admin._options import add_config_option, open_admin_session
 from costage.client.session import Session
 from costage.model.errors import UnavailableError
 from costage.model.units import format_size
-from costage.protocol.usage_api import FileUsage, GetUsageTotals, ListFileUsage, UserUsage
+from costage.protocol.api.usage_api import FileUsage, GetUsageTotals, ListFileUsage, UserUsage
 
 _TIMEOUT = 10.0
 

@@ -20,7 +20,7 @@ from costage.client.wait_recorder import Wait
 from costage.client.worker_share import get_worker_thread_count
 from costage.model.errors import CostageError, CostageTimeoutError, VersionConflictError
 from costage.model.records import Capability
-from costage.protocol.user_api import build_incomplete_error
+from costage.protocol.api.user_api import build_incomplete_error
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.reader import BlockReader
 

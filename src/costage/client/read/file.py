@@ -22,7 +22,7 @@ from costage.model.errors import ConflictError, UsageError
 from costage.model.paths import is_output_path, normalize_path
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
 from costage.model.striping.tags import Buffer
-from costage.protocol.user_api import build_incomplete_error
+from costage.protocol.api.user_api import build_incomplete_error
 
 _MAX_CONTEXT_COUNT = 64
 _FIRST_LOOKUP_TIMEOUT = 5.0

@@ -12,7 +12,7 @@ from costage.client.interrupts import start_daemon_thread
 from costage.client.read.locations import RemoteFile
 from costage.client.session import Session
 from costage.model.errors import CostageError
-from costage.protocol.user_api import LEASE_RENEWAL_INTERVAL, MAX_LEASE_COUNT, OutputLease, RenewLeases
+from costage.protocol.api.user_api import LEASE_RENEWAL_INTERVAL, MAX_LEASE_COUNT, OutputLease, RenewLeases
 
 _FORK_HANDOVER_TIME = 5 * LEASE_RENEWAL_INTERVAL
 """A parent keeps its leases for this long after a fork, so that the child's first renewal precedes their end."""

@@ -23,8 +23,8 @@ from costage.model.errors import CostageError, IntegrityError, PathNotFoundError
 from costage.model.paths import is_output_path
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, Layout
 from costage.model.units import format_duration
-from costage.protocol.tape_api import ARCHIVE_LOOKUP_LIFETIME
-from costage.protocol.user_api import LocatedFile, LocateFiles, Locations, OutputLease, PartialResult
+from costage.protocol.api.tape_api import ARCHIVE_LOOKUP_LIFETIME
+from costage.protocol.api.user_api import LocatedFile, LocateFiles, Locations, OutputLease, PartialResult
 from costage.transfer.read.reader import BlockReader
 from costage.transfer.read.sources import SourceFile, SourceReplica
 

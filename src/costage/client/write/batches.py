@@ -20,8 +20,7 @@ from costage.client.write.source import FileSource
 from costage.model.errors import CostageError, CostageTimeoutError, UnavailableError, UploadExpiredError
 from costage.model.imports import deferred_import_lock
 from costage.model.paths import normalize_path
-from costage.protocol.unfinished_outputs import mark_output, remove_own_marker, unmark_output
-from costage.protocol.upload_api import (
+from costage.protocol.api.upload_api import (
     INLINE_TIMEOUT,
     MAX_BATCH_COUNT,
     MAX_BATCH_SIZE,
@@ -33,6 +32,7 @@ from costage.protocol.upload_api import (
     FinishTask,
     UploadSpec,
 )
+from costage.protocol.unfinished_outputs import mark_output, remove_own_marker, unmark_output
 
 PARALLEL_BATCH_COUNT = 4
 PARALLEL_UPLOAD_COUNT = 8

@@ -28,8 +28,8 @@ from costage.client.write.upload import Uploader
 from costage.model.errors import PathExistsError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 from costage.model.records import Output
+from costage.protocol.api.user_api import ABSENT_CONTENT_ID
 from costage.protocol.unfinished_outputs import mark_output, mark_until_saved, remove_own_marker
-from costage.protocol.user_api import ABSENT_CONTENT_ID
 
 OUTPUT_MODES = ("wb", "w+b", "wb+", "xb", "x+b", "xb+", "ab", "a+b", "ab+", "r+b", "rb+")
 _FINALIZER_NAME = ".__del__"

@@ -16,9 +16,9 @@ from costage.model.errors import PathNotFoundError, VersionConflictError
 from costage.model.imports import deferred_import_lock
 from costage.model.records import OpenWriters, Output
 from costage.model.striping.geometry import BLOCK_SIZE
+from costage.protocol.api.upload_api import CheckOutputName
+from costage.protocol.api.user_api import ABSENT_CONTENT_ID, StatPath
 from costage.protocol.unfinished_outputs import is_output_marked, remove_own_marker
-from costage.protocol.upload_api import CheckOutputName
-from costage.protocol.user_api import ABSENT_CONTENT_ID, StatPath
 
 _UNKNOWN_WRITERS = OpenWriters((0,))
 

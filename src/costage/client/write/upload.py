@@ -29,11 +29,7 @@ from costage.model.errors import (
 from costage.model.records import OpenWriters, Output, ReplicaLocation, ServerState
 from costage.model.striping.geometry import get_block_extent
 from costage.model.striping.tags import TaggedBlock
-from costage.protocol.block import PieceKey
-from costage.protocol.conditions import Condition
-from costage.protocol.rpc_base import ReplyT, Request
-from costage.protocol.unfinished_outputs import remove_own_marker, unmark_output
-from costage.protocol.upload_api import (
+from costage.protocol.api.upload_api import (
     INLINE_TIMEOUT,
     MAX_INLINE_SIZE,
     CheckOutputName,
@@ -43,6 +39,10 @@ from costage.protocol.upload_api import (
     UploadSpec,
     UploadTicket,
 )
+from costage.protocol.block.frames import PieceKey
+from costage.protocol.rpc.base import ReplyT, Request
+from costage.protocol.rpc.conditions import Condition
+from costage.protocol.unfinished_outputs import remove_own_marker, unmark_output
 from costage.transfer.write.writer import ReplicaWriter
 
 _NOTICE_DELAY = 10.0

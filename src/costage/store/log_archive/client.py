@@ -8,12 +8,12 @@ import msgspec
 
 from costage.model.config import ClusterConfig
 from costage.model.errors import ProtocolError
-from costage.protocol import log_archive
-from costage.protocol.block import Operation
-from costage.protocol.capabilities import RequestClass, load_authority
-from costage.protocol.log_archive import CHUNK_SIZE, ArchiveListing, Fence
-from costage.protocol.store_api import Position
-from costage.protocol.tls import create_client_context
+from costage.protocol.api.store_api import Position
+from costage.protocol.auth.capabilities import RequestClass, load_authority
+from costage.protocol.auth.tls import create_client_context
+from costage.protocol.block import log_archive
+from costage.protocol.block.frames import Operation
+from costage.protocol.block.log_archive import CHUNK_SIZE, ArchiveListing, Fence
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.pool import ConnectionPool
 

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from costage.model.errors import IntegrityError, UnavailableError
 from costage.model.segments import Archival, CatalogSegment
 from costage.model.state import Change, ClusterState
-from costage.protocol.log_archive import CHUNK_SIZE
-from costage.protocol.store_api import Position
-from costage.store import log
+from costage.protocol.api.store_api import Position
+from costage.protocol.block.log_archive import CHUNK_SIZE
 from costage.store.codec import decode_value
+from costage.store.log import deltas as log
 from costage.store.log_archive import format as archive_format
 from costage.store.log_archive.client import ArchiveClient
 from costage.store.log_archive.format import ArchiveCodec, LogFile, LogRecord, Tip, get_segment_name, parse_history_id

@@ -11,9 +11,9 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from costage.model.state import ClusterState
-from costage.protocol.log_archive import LOG_DIRECTORY, RECORD_LENGTH, SEGMENT_DIRECTORY, StoredLog
-from costage.protocol.store_api import Position
-from costage.store.log import Image
+from costage.protocol.api.store_api import Position
+from costage.protocol.block.log_archive import LOG_DIRECTORY, RECORD_LENGTH, SEGMENT_DIRECTORY, StoredLog
+from costage.store.log.deltas import Image
 
 _NONCE_SIZE = 12
 

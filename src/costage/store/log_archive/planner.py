@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from costage.model.placement import OUTPUT_SITE_COUNT, accepts_replicas
 from costage.model.records import ArchiveStatus, Server
-from costage.protocol.store_api import Position
+from costage.protocol.api.store_api import Position
 from costage.store.log_archive.format import LogFile
 from costage.store.log_archive.selection import count_readmission_sites
 

@@ -7,14 +7,14 @@ from collections.abc import Collection, Sequence
 from costage.model.errors import CostageError, ProtocolError, UnavailableError
 from costage.model.records import ArchiveStatus
 from costage.model.segments import Segment
-from costage.protocol.log_archive import ArchiveListing, Fence
-from costage.protocol.store_api import Position, find_latest
+from costage.protocol.api.store_api import Position, find_latest
+from costage.protocol.block.log_archive import ArchiveListing, Fence
+from costage.store.catalog.segment_store import compute_segment_id
 from costage.store.codec import decode_value
 from costage.store.log_archive.client import ArchiveClient
 from costage.store.log_archive.copies import load_table
 from costage.store.log_archive.format import ArchiveCodec, Chain, get_segment_name, parse_history_id
 from costage.store.log_archive.selection import ChainSelector
-from costage.store.segment_store import compute_segment_id
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.pool import ConnectionPool
 

@@ -3,8 +3,8 @@
 from collections.abc import Collection, Mapping, Sequence
 
 from costage.model.placement import OUTPUT_SITE_COUNT
-from costage.protocol.log_archive import ArchiveListing
-from costage.protocol.store_api import Position, find_latest
+from costage.protocol.api.store_api import Position, find_latest
+from costage.protocol.block.log_archive import ArchiveListing
 from costage.store.log_archive.format import LogFile, Tip, parse_history_id
 
 

@@ -5,8 +5,8 @@ from collections import deque
 from collections.abc import Collection
 from typing import NamedTuple
 
-from costage.protocol.read_lease_api import CLOCK_RATE_MARGIN, READ_LEASE_DURATION, ReadLease, RenewReadLease
-from costage.protocol.store_api import Position, find_latest
+from costage.protocol.api.read_lease_api import CLOCK_RATE_MARGIN, READ_LEASE_DURATION, ReadLease, RenewReadLease
+from costage.protocol.api.store_api import Position, find_latest
 from costage.store.read_leases.scopes import has_overlap
 
 RENEWAL_INTERVAL = 0.25

@@ -5,8 +5,8 @@ from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from costage.protocol.read_lease_api import CLOCK_RATE_MARGIN, READ_LEASE_DURATION, ReadLease, RenewReadLease
-from costage.protocol.store_api import Position
+from costage.protocol.api.read_lease_api import CLOCK_RATE_MARGIN, READ_LEASE_DURATION, ReadLease, RenewReadLease
+from costage.protocol.api.store_api import Position
 from costage.store.read_leases.scopes import has_overlap
 
 MAX_CONFIRMATION_DELAY = 0.25

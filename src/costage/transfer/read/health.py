@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from costage.model.errors import CostageError
 from costage.model.striping.geometry import MAX_PARITY_COUNT
-from costage.protocol.block import SLOW_RATE_FRACTION
+from costage.protocol.block.frames import SLOW_RATE_FRACTION
 
 _INITIAL_RATE = 200e6
 _DELAY_SMOOTHING = 0.2

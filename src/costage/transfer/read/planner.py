@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, IntegrityError, InternalError
 from costage.model.striping.geometry import get_block_extent
 from costage.model.striping.tags import TAG_SIZE, Buffer, count_pages
-from costage.protocol.block import (
+from costage.protocol.block.frames import (
     MAX_DECODING_SIZE,
     MAX_EXTENT_COUNT,
     MAX_READ_SIZE,

@@ -10,7 +10,7 @@ from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from costage.model.errors import UnavailableError
 from costage.model.striping.geometry import MAX_DATA_COUNT
 from costage.model.striping.tags import TaggedBlock
-from costage.protocol.block import Decoding, PieceKey, encode_extents
+from costage.protocol.block.frames import Decoding, PieceKey, encode_extents
 from costage.transfer.connection import BlockConnection, PendingRequest, wait_while_receiving
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.pacer import FetchPacer

@@ -17,7 +17,7 @@ from costage.model.errors import CostageError, InternalError, UnavailableError
 from costage.model.striping.codes import compute_parities
 from costage.model.striping.geometry import BLOCK_SIZE, Layout, get_block_size
 from costage.model.striping.tags import TaggedBlock
-from costage.protocol.block import PieceKey
+from costage.protocol.block.frames import PieceKey
 from costage.transfer.connection import BlockConnection, PieceWrite, ServerEndpoint
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.write.pacer import SendPacer

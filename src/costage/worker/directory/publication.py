@@ -23,7 +23,7 @@ def publish_outputs(directory: Path, names: Sequence[str], job_output_directory:
     from costage.client.session import Session
     from costage.client.write.batches import finish_task
     from costage.model.errors import CostageError
-    from costage.protocol.upload_api import MAX_TASK_OUTPUT_COUNT
+    from costage.protocol.api.upload_api import MAX_TASK_OUTPUT_COUNT
 
     if len(names) > MAX_TASK_OUTPUT_COUNT:
         raise ShareError("output_failed", f"{len(names)} files match --output: the limit is {MAX_TASK_OUTPUT_COUNT}")

@@ -18,7 +18,7 @@ from costage.worker.directory.publication import preload_client, publish_outputs
 from costage.worker.directory.run_versions import RunVersions
 from costage.worker.directory.workspace import DirectoryPool, PrivateWorkspace, Workspace, Workspaces
 from costage.worker.errors import ShareError
-from costage.worker.mount import MOUNT_PREFIX
+from costage.worker.inputs.mount import MOUNT_PREFIX
 
 _MAX_LINKED_FILE_COUNT = 10_000
 """For each linked directory that matches `--output`. Every task examines them, and a link may lead to an archive."""

@@ -9,8 +9,8 @@ from pathlib import Path
 import msgspec
 
 from costage.model.config import SNAPSHOT_FILE_VARIABLE, ClusterConfig, encode_snapshot
-from costage.protocol.pilot_api import AgentFrame, ClientFiles, Ticket
-from costage.protocol.tls import CA_CERTIFICATE_FILE
+from costage.protocol.api.pilot_api import AgentFrame, ClientFiles, Ticket
+from costage.protocol.auth.tls import CA_CERTIFICATE_FILE
 from costage.worker.directory_trees import remove_tree
 
 RETENTION_TIME = 7 * 86400.0

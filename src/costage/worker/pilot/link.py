@@ -16,9 +16,9 @@ import websocket
 
 from costage.model.config import split_address
 from costage.model.jobs import Notice, WorkerUsage
-from costage.protocol import pilot_api as api
-from costage.protocol.rpc_base import CONNECT_TIMEOUT, set_acknowledgement_timeout
-from costage.protocol.tls import create_authority_context
+from costage.protocol.api import pilot_api as api
+from costage.protocol.auth.tls import create_authority_context
+from costage.protocol.rpc.base import CONNECT_TIMEOUT, set_acknowledgement_timeout
 from costage.worker.pilot.session import PilotSession
 
 JOIN_TIMEOUT = 120.0

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from costage.protocol.pilot_api import STREAMS, LogWritten, Stream
+from costage.protocol.api.pilot_api import STREAMS, LogWritten, Stream
 from costage.worker.pilot.link import AgentLink
 
 SEND_INTERVAL = 0.1

@@ -4,7 +4,7 @@ import itertools
 from collections import deque
 
 from costage.model.jobs import WorkerUsage
-from costage.protocol.pilot_api import (
+from costage.protocol.api.pilot_api import (
     MAX_FRAME_SIZE,
     PILOT_VERSION,
     AgentFrame,

@@ -15,9 +15,9 @@ from costage.model.processes import (
     read_process_link,
     read_stat_fields,
 )
-from costage.worker.mount import MOUNT_PREFIX
-from costage.worker.tcp_sockets import iterate_sockets
-from costage.worker.xroot import URL_VARIABLE
+from costage.worker.inputs.mount import MOUNT_PREFIX
+from costage.worker.inputs.xroot import URL_VARIABLE
+from costage.worker.metering.tcp_sockets import iterate_sockets
 
 _FileId = tuple[int, int]
 """A device and an inode number."""

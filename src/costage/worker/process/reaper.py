@@ -18,7 +18,7 @@ from costage.worker.directory_trees import remove_tree
 from costage.worker.errors import ShareError
 from costage.worker.log import ErrorLog, OutputLog
 from costage.worker.process.leftovers import is_inspectable, list_written_files, uses_storage, waits_for_mount
-from costage.worker.process_tree import kill_descendants, stop_processes, terminate_descendants
+from costage.worker.process.process_tree import kill_descendants, stop_processes, terminate_descendants
 
 DRAIN_TIMEOUT = 1.0
 """How long a descendant, such as `tee`, may keep writing after its command has failed."""

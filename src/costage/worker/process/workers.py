@@ -11,8 +11,8 @@ from typing import BinaryIO, cast
 import msgspec
 
 from costage.worker.errors import ShareError
+from costage.worker.process.process_tree import signal_processes
 from costage.worker.process.reaper import KILL_REQUEST_SIGNAL, CommandReply, CommandRequest, Reaper
-from costage.worker.process_tree import signal_processes
 
 
 class WorkerProcess:

@@ -5,8 +5,8 @@ from collections import Counter
 from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import ReplicaState, ServerState, UploadState
 from costage.model.striping.geometry import get_stored_size
-from costage.protocol.admin_api import GetClusterStatus
-from costage.protocol.block import PieceKey
+from costage.protocol.api.admin_api import GetClusterStatus
+from costage.protocol.block.frames import PieceKey
 from tests.simulation.simulator.brokers import SERVICE
 from tests.simulation.simulator.invariants import InvariantError
 

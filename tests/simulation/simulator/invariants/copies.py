@@ -3,7 +3,7 @@
 import math
 
 from costage.model.records import Replica, ReplicaState, Server, ServerState
-from costage.protocol.block import PieceKey
+from costage.protocol.block.frames import PieceKey
 from tests.simulation.simulator.content import is_recoverable
 from tests.simulation.simulator.invariants import InvariantError
 

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from costage.model.placement import OUTPUT_SITE_COUNT
 from costage.model.records import Output, ReplicaState
-from costage.protocol.block import PieceKey
+from costage.protocol.block.frames import PieceKey
 from tests.simulation.simulator.content import is_recoverable
 from tests.simulation.simulator.invariants import InvariantError
 

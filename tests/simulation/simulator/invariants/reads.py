@@ -11,7 +11,7 @@ from costage.model.errors import (
     ReservationRevokedError,
 )
 from costage.model.records import Output, ReplicaState
-from costage.protocol.block import PieceKey
+from costage.protocol.block.frames import PieceKey
 from tests.simulation.simulator.content import get_block_data
 from tests.simulation.simulator.invariants import InvariantError
 

@@ -1,0 +1,1 @@
+"""The compute backends: local processes, Slurm and HTCondor."""

@@ -1,0 +1,1 @@
+"""The active broker's term: its election, commits, timeouts and admission of requests."""

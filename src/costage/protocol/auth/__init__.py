@@ -1,0 +1,1 @@
+"""Certificates, TLS, tokens, capabilities and signed receipts."""

@@ -1,0 +1,1 @@
+"""The block protocol: its frames and management requests."""

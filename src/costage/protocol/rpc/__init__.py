@@ -1,0 +1,1 @@
+"""The transport of the control API: its encoding, clients and server."""

@@ -1,0 +1,1 @@
+"""Decides which files are recalled, in which order and by which mover."""

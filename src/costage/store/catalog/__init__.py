@@ -1,0 +1,1 @@
+"""The catalog: its segments, their index, and the import of dumps."""

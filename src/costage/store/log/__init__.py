@@ -1,0 +1,1 @@
+"""The delta log of the control state: its format, writer, followers and recovery."""

@@ -1,0 +1,1 @@
+"""Measures a worker's waits, resource use and connections to gateways."""
