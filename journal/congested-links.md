@@ -33,7 +33,8 @@ servers. After 0.57 s the reader avoided the first one, and fetched the same 4 M
 | While pings show the link congested, a mirror's failover waits 5 s | 0 of 14 | 15.2 to 15.3 |
 
 The second attempt failed because the first reply alone takes 2.1 s, and the busy connection's ping is then late while the idle witness's is not.
-The cost of the third is that a silent server behind a congested link delays a mirrored file by 5 s. Stripes with several data blocks are unchanged.
-Judging a server by the bytes that arrive within a reply would need no such delay, and was not tried.
+The third made a silent server behind a congested link delay a mirrored file by 5 s, and a test that pauses one showed that this revokes the job.
+So the 5 s now apply only while the server's data arrives, and a second of silence ends them. The socket's low-water mark hides a partial reply from the
+client, so it asks the kernel (`tcpi_last_data_recv`). The limit remains for a server that sends only a trickle. Stripes with several data blocks are unchanged.
 
 Before that fix, the test's file was moved to a single server, which passed 14 of 14 runs. A model that reviewed the change rejected it: revocation is the last resort, so the test was right. It is undone.

@@ -3,6 +3,8 @@
 import hashlib
 import json
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
@@ -113,3 +115,31 @@ def test_short_job_that_missed_its_rate_gets_a_notice_at_its_end(testbed, tmp_pa
     [notice] = status["notices"]
     assert (status["state"], notice["kind"], notice["reason_code"]) == ("completed", "rate_reduced", "rate_shortfall")
     assert notice["rate"] < 0.9 * 2.5e6
+
+
+def test_job_behind_a_congested_link_survives_a_mute_mirror(testbed, tmp_path):
+    path, copy_path = "/data/mirrored", tmp_path / "copy"
+    (directory := tmp_path / "submit").mkdir()
+
+    def run_job():
+        options = {"site": "remote", "rate": "2.5MB/s", "read_fraction": 1, "directory": directory}
+        return costage.Client().submit(path, ["sh", "-c", f"costage cat {path} > {copy_path}"], **options).wait(TIMEOUT)
+
+    def count_sent_bytes():
+        return {name: traffic.sent_byte_count for name, traffic in testbed.get_server_traffic().items()}
+
+    testbed.archive_files([ArchiveFile(path, FILE_SIZE, "T1")])
+    testbed.run_function("east", lambda: costage.Client().stage(path, site="archive").wait(TIMEOUT))
+    with ThreadPoolExecutor() as executor, ExitStack() as undo:
+        testbed.faults.degrade_link("archive", "remote", rate=2e6)
+        undo.callback(testbed.faults.restore_link, "archive", "remote")
+        copy_path.touch()
+        old_sizes, future = count_sent_bytes(), executor.submit(testbed.run_function, "east", run_job)
+        wait_until(lambda: copy_path.stat().st_size > 0.1 * FILE_SIZE, TIMEOUT)
+        sizes = count_sent_bytes()
+        testbed.faults.pause_process(name := max(sizes, key=lambda name: sizes[name] - old_sizes[name]))
+        undo.callback(testbed.faults.resume_process, name)
+        # At 2 MB/s, that takes longer than the starvation window.
+        wait_until(lambda: future.done() or copy_path.stat().st_size > 0.75 * FILE_SIZE, TIMEOUT)
+    assert (future.result().state, future.result().attempt) == ("completed", 0), future.result()
+    assert copy_path.read_bytes() == generate_content(path, 0, FILE_SIZE)

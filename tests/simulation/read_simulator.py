@@ -111,6 +111,9 @@ class ReadSimulator:
             elif self.now >= deadline:
                 return False
             else:
+                for request in self.active_requests:
+                    if isinstance(request, Fetch) and not (request.server.fault or request.server.disk_delay):
+                        request.health.data_received_at = self.now
                 self.planner.handle_tick(self.now)
 
     def _execute_commands(self):

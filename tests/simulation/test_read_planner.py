@@ -342,7 +342,7 @@ def test_mirror_repeats_no_bytes_on_a_congested_link():
     assert sum(server.sent_bytes for server in simulator.servers.values()) == 4 * BLOCK_SIZE
 
 
-@pytest.mark.parametrize(("is_congested", "limit"), [(False, 0.6), (True, 5.9)])
+@pytest.mark.parametrize(("is_congested", "limit"), [(False, 0.6), (True, 1.9)])
 def test_mirror_replaces_a_mute_server(is_congested, limit):
     simulator = ReadSimulator({"west": 2})
     (server := simulator.get_server(0)).fault = "mute"

@@ -47,7 +47,8 @@ SILENCE_TIMEOUT = 6.0
 _PROBE_SILENCE = 2 * KEEPALIVE_INTERVAL
 """Finds a cut link early enough to forward its connections before a worker has waited for half of 10 s."""
 _SO_MAX_PACING_RATE = 47
-_TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
+_TCP_INFO_SILENCE, _TCP_INFO_ROUND_TRIP = struct.Struct("52xI"), struct.Struct("68xI")
+"""`tcpi_last_data_recv` in milliseconds, and `tcpi_rtt` in microseconds."""
 _HEADER_BUFFER_SIZE = 16384
 _LOW_WATER_MARGIN = 1 << 15
 """Covers the incomplete TLS record that has left the socket, but is not decrypted yet."""
@@ -271,10 +272,18 @@ class BlockConnection:
 
     def measure_round_trip(self) -> float:
         """Return the kernel's smoothed round trip, which includes the network's queues, or 0 unless it is open."""
+        return self._read_tcp_info(_TCP_INFO_ROUND_TRIP) / 1e6
+
+    def measure_data_silence(self) -> float:
+        """Return the seconds since the data of a reply last arrived, also below the socket's low-water mark."""
+        if self._remaining_length and self.error is None:
+            return self._read_tcp_info(_TCP_INFO_SILENCE) / 1e3
+        return self._loop.time() - self.data_received_at
+
+    def _read_tcp_info(self, field: struct.Struct) -> int:
         if self._transport is None or self._transport.is_closed:
-            return 0.0
-        tcp_info = self._transport.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
-        return int(_TCP_INFO_ROUND_TRIP.unpack(tcp_info)[0]) / 1e6
+            return 0
+        return int(field.unpack(self._transport.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size))[0])
 
     def abort(self, reason: str = "closed by the client") -> None:
         """Close the connection, and fail its pending requests with a `ConnectionFailedError` that names `reason`."""

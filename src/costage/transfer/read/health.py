@@ -51,6 +51,8 @@ class ServerHealth:
     avoided_until: float = -math.inf
     stall_time: float = 0.0
     """The longest delay for which it is silent or avoided."""
+    data_received_at: float = -math.inf
+    """When a part of a reply last arrived. The planner's owner sets it before a tick, while the site is avoided."""
     decoding_retry_at: float = -math.inf
     """Until then, the client fetches the operands that the server would have combined."""
     pinged_at: float = -math.inf

@@ -196,6 +196,9 @@ class BlockReader:
             self._start_timer(now + _MAX_TIMER_LAG)
             return
         self._timer_at = math.inf
+        for request, pending in self._requests.items():
+            if pending and now < request.health.site.avoided_until:
+                request.health.data_received_at = now - pending.connection.measure_data_silence()
         self.planner.handle_tick(now)
         self._ticked_at = now
         self._execute_commands()

@@ -18,7 +18,7 @@ _LINK_PING_TOLERANCE = 0.3
 _LINK_FAILOVER_DELAY = 1.0
 """A failover that repeats the pending bytes on a link would turn brief congestion into a collapse."""
 _CONGESTED_MIRROR_DELAY = 5.0
-"""A mirror repeats every pending byte on the same link. This is half of the starvation window."""
+"""For a server whose data is arriving: its mirror would repeat every pending byte on the same link."""
 _WITNESS_COUNT = 3
 _WITNESS_FACTOR = 4
 """A server is silent if its ping takes this many times as long as those of other servers in its row."""
@@ -153,11 +153,12 @@ def _has_only_remote_mirror(request: Load | Fetch) -> bool:
 
 
 def _get_link_delay(now: float, request: Load | Fetch) -> float:
-    if now < request.health.site.avoided_until and _has_only_remote_mirror(request):
+    read, health = request.read, request.health
+    is_sending = now < max(health.data_received_at, request.sent_at) + _LINK_FAILOVER_DELAY
+    if is_sending and now < health.site.avoided_until and _has_only_remote_mirror(request):
         return _CONGESTED_MIRROR_DELAY
-    read = request.read
     has_cheap_failover = read.fetches_whole_stripes or len(read.file.replicas) > 1
-    return _LINK_FAILOVER_DELAY if request.health.site.round_trip and not has_cheap_failover else 0.0
+    return _LINK_FAILOVER_DELAY if health.site.round_trip and not has_cheap_failover else 0.0
 
 
 def _list_other_servers(request: Load | Fetch) -> list[ServerEndpoint]:
