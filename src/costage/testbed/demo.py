@@ -69,7 +69,8 @@ def _follow_job(job: Job, start_time: float) -> bool:
                 start_time, f"{status.name} is {status.state}" + (f": {status.reason}" if status.reason else "")
             )
             previous = status.state, status.reason_code
-            has_queued |= status.state is JobState.QUEUED
+            # A job whose slots will be free by the end of its staging is admitted at once, and waits in that state.
+            has_queued |= status.state is JobState.QUEUED or status.reason_code == "slots"
     if job.last_status.state is not JobState.COMPLETED:
         logs = b"".join(chunk.data for chunk in job.read_logs()).decode(errors="replace")
         raise CostageError(f"{describe_job(job.last_status)}\n{logs[-2000:]}".strip())
