@@ -82,6 +82,24 @@ def test_outputs_become_cached_archive_files_that_are_recalled_after_a_loss(test
     assert list_events(testbed, "read", "/data/higgs/")
 
 
+def test_reader_of_an_archived_output_continues_after_a_recall(testbed):
+    def read_across_archiving():
+        save_outputs("open", {"file": size})
+        with costage.open("/outputs/demo/open/file", timeout=60) as file:
+            start = file.read(100)
+            assert costage.Client().archive("/outputs/demo/open", "/data/demo/open").wait(60).state == "completed"
+            for server in servers:
+                testbed.faults.erase_disk(server)
+            for server in servers:
+                testbed.faults.restart_process(server)
+            wait_until(lambda: not costage.Client().stat("/data/demo/open/file").sites, timeout=60)
+            return start + file.read()
+
+    size, servers = SIZES["0/a.root"], [server.name for server in testbed.list_processes("blockserver")]
+    assert testbed.run_function("east", read_across_archiving) == generate_content("file", 0, size)
+    assert list_events(testbed, "read", "/data/demo/open/")
+
+
 def test_request_fails_after_corrupt_writes_and_resumes(testbed):
     def archive_outputs():
         return costage.Client().archive("/outputs/demo/corrupt", "/data/demo/corrupt").wait(60)

@@ -333,6 +333,10 @@ class LookupService:
 
         def resolve_lease(path: str, lease: OutputLease) -> FileInfo:
             self._leases.check_lease(identity, lease)
+            # An archived output keeps its ids, and a recall replaces its evicted replicas.
+            for file in self._namespace.catalog.get_files([lease.file_id]):
+                if file.content_id == lease.content_id:
+                    return file
             replicas = self._leases.list_replicas(lease)
             # After a restore, an agent that did not hold the lease finds the new file id by the name.
             if not replicas and (output := self._namespace.get_output(path)):

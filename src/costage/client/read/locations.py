@@ -277,7 +277,7 @@ class Locator:
         source = SourceFile(location.content_id, location.size, location.grant, replicas, servers)
         if not file.is_located:
             source.request_refresh = functools.partial(self.request_refresh, file)
-            file.source, file.lease, file.is_located = source, located.lease, True
+            file.source, file.lease, file.is_located = source, located.lease or file.lease, True
         elif source.content_id != file.source.content_id:
             return _build_replacement_error(file)
         else:
