@@ -8,7 +8,7 @@ import os
 import ssl
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
@@ -29,7 +29,7 @@ from costage.model.errors import (
     UsageError,
 )
 from costage.model.imports import deferred_import_lock
-from costage.protocol.api.user_api import StatPaths
+from costage.protocol.api.user_api import MAX_QUICK_STAT_PATH_COUNT, StatPaths
 from costage.protocol.auth.token_discovery import (
     discover_token,
     parse_run_index,
@@ -147,6 +147,10 @@ class Session:
         get_distance = functools.partial(self.config.get_distance, self._nearest_site)
         return min(self.config.gateways, key=lambda gateway: get_distance(gateway.site), default=None)
 
+    def list_relay_gateways(self) -> Sequence[ProcessConfig]:
+        """Return those that may carry block connections. A fault must not move a site's or a job's traffic there."""
+        return self.config.gateways if self.site is None and self.job_id is None else ()
+
     def get_task_index(self) -> int | None:
         """Return the task of the token's job for which the calling thread acts."""
         is_worker = os.environ.get("COSTAGE_JOB_ID") == str(self.job_id)
@@ -165,7 +169,8 @@ class Session:
         Retries for `timeout` seconds, and then raises UnavailableError with each agent's failure.
         """
         deadline = time.monotonic() + timeout
-        is_slow = isinstance(request, BrokerRequest | ConditionalRequest | StatPaths)
+        is_bulk = isinstance(request, StatPaths) and len(request.paths) > MAX_QUICK_STAT_PATH_COUNT
+        is_slow = is_bulk or isinstance(request, BrokerRequest | ConditionalRequest)
         attempt_timeout = BROKER_ATTEMPT_TIMEOUT if is_slow else LOOKUP_ATTEMPT_TIMEOUT
         failures: dict[str, str] = {}
         for round_number in itertools.count(1):

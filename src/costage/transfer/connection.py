@@ -22,6 +22,7 @@ from costage.protocol.block.frames import (
     KEEPALIVE_INTERVAL,
     MAX_READ_SIZE,
     NO_PIECE,
+    RELAY_MARKER,
     REPLY_HEADER,
     STATUS_ERRORS,
     STATUS_OK,
@@ -37,7 +38,14 @@ from costage.protocol.block.frames import (
     encode_request_header,
 )
 from costage.transfer.buffers import allocate_bytes
-from costage.transfer.detour import PROBE_DELAY, choose_forwarder, is_host_reachable, wait_until_reachable
+from costage.transfer.detour import (
+    ATTEMPT_DELAY,
+    PROBE_DELAY,
+    choose_forwarder,
+    is_host_reachable,
+    rank_gateways,
+    wait_until_reachable,
+)
 from costage.transfer.detour import ServerEndpoint as ServerEndpoint
 from costage.transfer.transport import Transport, open_transport
 
@@ -100,6 +108,7 @@ class BlockConnection:
         tls_context: ssl.SSLContext | None,
         forwarders: Sequence[ServerEndpoint] = (),
         skips_direct_link: bool = False,
+        gateways: Sequence[ServerEndpoint] = (),
     ) -> None:
         self.server = server
         self.error: CostageError | None = None
@@ -116,6 +125,7 @@ class BlockConnection:
         self.is_link_cut = False
         """Set if the connection failed because the direct link did, so its successor need not probe that again."""
         self._forwarders = forwarders
+        self._gateways = gateways
         self._forwarder: ServerEndpoint | None = None
         self._loop = asyncio.get_running_loop()
         self._client_site = client_site
@@ -135,7 +145,7 @@ class BlockConnection:
         self._low_water_mark = 1
         self._silent_time = 0.0
         self._silence_timer: asyncio.TimerHandle | None = None
-        self._start_connect_task(self._open_socket(skips_direct_link))
+        self._start_connect_task(self._try_all_routes() if gateways else self._open_socket(skips_direct_link))
 
     @property
     def pending_count(self) -> int:
@@ -463,6 +473,29 @@ class BlockConnection:
         finally:
             attempt.cancel()
 
+    async def _try_all_routes(self) -> None:
+        """Keep the first connection that opens. A firewall may drop or refuse any of them, also those to gateways."""
+
+        async def try_route(index: int, endpoint: ServerEndpoint) -> None:
+            await asyncio.sleep(index * ATTEMPT_DELAY)
+            if error := await self._connect_server(endpoint):
+                causes.append(f"{endpoint.name}: {error}")
+
+        causes: list[str] = []
+        endpoints = filter(
+            None, [self.server, *rank_gateways(self._gateways, self.server.site), self._choose_forwarder()]
+        )
+        attempts = [self._loop.create_task(try_route(*each)) for each in enumerate(endpoints)]
+        try:
+            for attempt in asyncio.as_completed(attempts):
+                await attempt
+                if self._transport is not None:
+                    return
+            self.abort(f"cannot connect: {'; '.join(causes)}")
+        finally:
+            for task in attempts:
+                task.cancel()
+
     def _choose_forwarder(self) -> ServerEndpoint | None:
         return choose_forwarder(self._forwarders, self._client_site, self.server.site)
 
@@ -472,18 +505,19 @@ class BlockConnection:
             self.abort("the direct link is cut")
 
     async def _connect_server(self, server: ServerEndpoint) -> OSError | None:
+        marker = RELAY_MARKER if server in self._gateways else b""
         try:
-            self._transport = await open_transport(self, *split_address(server.address), self._tls_context)
+            transport = await open_transport(self, *split_address(server.address), self._tls_context, marker)
         except OSError as error:
             return error
-        if self.error is None:
-            self._send_hello(self._transport)
+        if self.error is None and self._transport is None:
+            self._transport, self._forwarder = transport, None if server is self.server else server
+            self._send_hello(transport)
         else:
-            self._transport.close()
+            transport.close()
         return None
 
     async def _use_forwarder(self, forwarder: ServerEndpoint) -> None:
-        self._forwarder = forwarder
         if error := await self._connect_server(forwarder):
             return self.abort(f"cannot connect, directly or through {forwarder.name}: {error}")
         await wait_until_reachable(self.server)
@@ -500,7 +534,8 @@ class BlockConnection:
         if not self._pending:
             return
         self._silent_time += KEEPALIVE_INTERVAL
-        if self._silent_time == _PROBE_SILENCE and self._connect_task.done() and self._choose_forwarder():
+        is_direct = self._connect_task.done() and self._forwarder is None
+        if self._silent_time == _PROBE_SILENCE and is_direct and self._choose_forwarder():
             self._start_connect_task(self._probe_link())
         if self._silent_time >= SILENCE_TIMEOUT:
             self.abort(f"no reply to {len(self._pending)} requests within the timeout of {SILENCE_TIMEOUT:g} s")

@@ -10,7 +10,8 @@ from costage.transfer.connection import BlockConnection, ServerEndpoint
 class ConnectionPool:
     """Use it from one event loop. Connections to servers outside `site` use `tls_context`.
 
-    If the link to a server's site is cut, one of `forwarders` at a third site carries the connection.
+    If the link to a server's site is cut, one of `forwarders` at a third site carries the connection. One of `gateways`
+    carries any connection that does not open directly, so only a client outside every site may pass them.
     """
 
     def __init__(
@@ -19,11 +20,13 @@ class ConnectionPool:
         capability: Capability,
         tls_context: ssl.SSLContext,
         forwarders: Sequence[ServerEndpoint] = (),
+        gateways: Sequence[ServerEndpoint] = (),
     ) -> None:
         self.site = site
         self.capability = capability
         self._tls_context = tls_context
         self._forwarders = forwarders
+        self._gateways = gateways
         self._connections: dict[tuple[str, int], BlockConnection] = {}
 
     def get_connection(self, server: ServerEndpoint, stream_index: int = 0) -> BlockConnection:
@@ -37,7 +40,9 @@ class ConnectionPool:
         if connection is None or connection.error is not None or connection.is_superseded:
             tls_context = None if server.site == self.site else self._tls_context
             is_link_cut = connection is not None and connection.is_link_cut
-            connection = BlockConnection(server, self.site, self.capability, tls_context, self._forwarders, is_link_cut)
+            connection = BlockConnection(
+                server, self.site, self.capability, tls_context, self._forwarders, is_link_cut, self._gateways
+            )
             self._connections[server.name, stream_index] = connection
         return connection
 

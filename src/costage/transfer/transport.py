@@ -37,12 +37,17 @@ class Receiver(Protocol):
         """The transport is closed. Only an OSError comes from the network or the peer."""
 
 
-async def open_transport(receiver: Receiver, host: str, port: int, tls_context: ssl.SSLContext | None) -> "Transport":
+async def open_transport(
+    receiver: Receiver, host: str, port: int, tls_context: ssl.SSLContext | None, marker: bytes = b""
+) -> "Transport":
+    """`marker` is sent before the TLS handshake."""
     loop, tls_socket = asyncio.get_running_loop(), None
     if tls_context is not None:
         loop.call_soon(_import_tls_socket)  # The first import then overlaps the round trip of the connection.
     connection = await connect_socket(host, port, is_wide_area=tls_context is not None)
     try:
+        if marker:
+            connection.sendall(marker)
         if tls_context is not None:
             tls_socket, is_readable = _import_tls_socket()(connection, tls_context), asyncio.Event()
             loop.add_reader(connection.fileno(), is_readable.set)

@@ -1,14 +1,15 @@
-"""Serves HTTPS and `root://` on one port. The first byte of a TLS handshake is never 0, and that of xroot always is."""
+"""Serves HTTPS, `root://` and the relay on one port. The first byte is 22 for TLS, 0 for xroot and 1 for the relay."""
 
 import asyncio
 import socket
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from OpenSSL import SSL
 
 from costage.access.gateway.tls_transport import HANDSHAKE_TIMEOUT, TlsTransport
 from costage.access.xroot.connection import XrootConnection, perform_handshake
 from costage.model.config import split_address
+from costage.protocol.block.frames import RELAY_MARKER
 
 _BACKLOG = 4096
 
@@ -32,13 +33,17 @@ async def serve_connection(
     context: SSL.Context,
     create_http_protocol: Callable[[], asyncio.Protocol],
     create_xroot_protocol: Callable[[], XrootConnection],
+    relay_connection: Callable[[socket.socket], Awaitable[None]],
     on_rejection: Callable[[str], None],
     connection: socket.socket,
 ) -> None:
     """`on_rejection` receives the host of a client that rejects the certificate, or whose xroot login fails."""
     host = protocol = None
     try:
-        if await _peek_byte(connection) != b"\0":
+        if (first_byte := await _peek_byte(connection)) == RELAY_MARKER:
+            connection.recv(len(RELAY_MARKER))
+            return await relay_connection(connection)
+        if first_byte != b"\0":
             TlsTransport(connection, context, create_http_protocol(), on_rejection)
             return
         host = connection.getpeername()[0]

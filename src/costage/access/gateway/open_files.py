@@ -1,28 +1,40 @@
-"""Lets the many small reads of a file share their lookups and its open file."""
+"""Lets many small reads share their lookups and their open files."""
 
 import asyncio
 import functools
 import time
 from collections.abc import Hashable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from costage.access.gateway.context import run_query
 from costage.client.client import Client
 from costage.client.read.file import InputFile
 from costage.model.identity import Identity
+from costage.model.paths import is_output_path
 from costage.protocol.api.tape_api import ARCHIVE_LOOKUP_LIFETIME
-from costage.protocol.api.user_api import Entry
+from costage.protocol.api.user_api import MAX_QUICK_STAT_PATH_COUNT, Entry, StatPaths, StatResult
 
 _FILE_LIFETIME = 10.0
 """It delays the release of a removed output's space."""
 _MAX_FILE_COUNT = 1024
+_MAX_LOOKUP_DELAY = 0.05
+"""A lookup that waits for a recent change of its path must not delay the token's later requests."""
 
 
 @dataclass(slots=True)
 class _Lookup:
-    task: asyncio.Task[Entry] | None = None
+    paths: set[str] = field(default_factory=set)
+    task: asyncio.Task[dict[str, StatResult]] | None = None
     has_started: bool = False
     waiter_count: int = 0
+
+
+async def _run_lookup(lookup: _Lookup, previous: _Lookup | None, client: Client) -> dict[str, StatResult]:
+    """The paths accumulate while `previous` runs, so the batches grow with the load."""
+    if previous and previous.task:
+        await asyncio.wait([previous.task], timeout=_MAX_LOOKUP_DELAY)
+    lookup.has_started, request = True, StatPaths(list(lookup.paths))
+    return dict(zip(request.paths, await run_query(functools.partial(client.session.call, request)), strict=True))
 
 
 class OpenFiles:
@@ -32,7 +44,7 @@ class OpenFiles:
         self._archive_entries: dict[str, tuple[Entry, float]] = {}
         """By path, with the expiry time."""
         self._lookups: dict[Hashable, _Lookup] = {}
-        """By token and path, the latest."""
+        """The latest of each token, for outputs and for archive files."""
         self._files: dict[Hashable, InputFile] = {}
         """By token, path and content id. A file closes when its last reference is dropped."""
 
@@ -41,36 +53,34 @@ class OpenFiles:
         entry, expiry_time = self._archive_entries.get(path, (None, 0.0))
         if entry and time.monotonic() < expiry_time and identity.can_stat(path):
             return entry
-        if identity.job_id is not None:
-            return await self._fetch_entry(client, path)
-        lookup = self._lookups.get(key := (client.session.token, path))
-        if lookup is None or lookup.has_started:
+        sent_at = time.monotonic()
+        if identity.job_id is None:
+            entry = await self._join_lookup(client, path)
+        else:
+            entry = await run_query(functools.partial(client.stat, path))
+        if entry.is_on_tape and entry.sites:
+            self._archive_entries[path] = entry, sent_at + ARCHIVE_LOOKUP_LIFETIME
+            asyncio.get_running_loop().call_later(ARCHIVE_LOOKUP_LIFETIME, self._archive_entries.pop, path, None)
+        return entry
+
+    async def _join_lookup(self, client: Client, path: str) -> Entry:
+        # Archive files have their own lookups, which also succeed during an outage of etcd.
+        lookup = self._lookups.get(key := (client.session.token, is_output_path(path)))
+        if lookup is None or lookup.has_started or len(lookup.paths) == MAX_QUICK_STAT_PATH_COUNT:
             previous, lookup = lookup, _Lookup()
-            lookup.task = asyncio.create_task(self._run_lookup(lookup, previous, client, path))
+            lookup.task = asyncio.create_task(_run_lookup(lookup, previous, client))
             self._lookups[key] = lookup
         assert lookup.task
+        lookup.paths.add(path)
         lookup.waiter_count += 1
         try:
-            return await asyncio.shield(lookup.task)
+            return (await asyncio.shield(lookup.task))[path].get_entry()
         finally:
             lookup.waiter_count -= 1
             if not lookup.waiter_count:
                 lookup.task.cancel()
                 if self._lookups.get(key) is lookup:
                     del self._lookups[key]
-
-    async def _run_lookup(self, lookup: _Lookup, previous: _Lookup | None, client: Client, path: str) -> Entry:
-        if previous and previous.task:
-            await asyncio.wait([previous.task])
-        lookup.has_started = True
-        return await self._fetch_entry(client, path)
-
-    async def _fetch_entry(self, client: Client, path: str) -> Entry:
-        sent_at, entry = time.monotonic(), await run_query(functools.partial(client.stat, path))
-        if entry.is_on_tape and entry.sites:
-            self._archive_entries[path] = entry, sent_at + ARCHIVE_LOOKUP_LIFETIME
-            asyncio.get_running_loop().call_later(ARCHIVE_LOOKUP_LIFETIME, self._archive_entries.pop, path, None)
-        return entry
 
     async def read_ranges(
         self, client: Client, identity: Identity, entry: Entry, ranges: list[tuple[int, int]]

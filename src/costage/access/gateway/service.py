@@ -19,6 +19,7 @@ from costage.access.gateway.job_reads import JobReads
 from costage.access.gateway.listener import create_listener, serve_connection
 from costage.access.gateway.processes import ProcessGroup
 from costage.access.gateway.pulls import Puller
+from costage.access.gateway.relay import Relay
 from costage.access.gateway.stage_requests import StageRequestStore
 from costage.access.gateway.uploads import handle_put
 from costage.access.gateway.users import MAX_USER_REQUEST_COUNT, Users
@@ -112,7 +113,14 @@ async def run_service(config_path: Path, name: str) -> None:
         await runner.setup()
         assert runner.server
         group.receive_connections(
-            partial(serve_connection, context, runner.server, create_xroot_protocol, job_reads.record_rejection)
+            partial(
+                serve_connection,
+                context,
+                runner.server,
+                create_xroot_protocol,
+                relay.serve_connection,
+                job_reads.record_rejection,
+            )
         )
         try:
             await (_expire_requests(store) if os.getpid() == first_process_id else asyncio.Future())
@@ -125,6 +133,7 @@ async def run_service(config_path: Path, name: str) -> None:
         raise errors.UsageError(f"{config_path} has no gateway named {name!r}")
     store = StageRequestStore(Path(gateway.data_directory, "stage-requests"))
     verifier, context = TokenVerifier(config.security_directory), create_bulk_server_context(config.security_directory)
+    relay = Relay(config_path, config, gateway, context)
     ReservationMonitor.is_gateway = True
     tempfile.tempdir = gateway.data_directory
     with create_listener(gateway.address) as listener:

@@ -11,7 +11,6 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from msgspec.structs import replace
 
 from costage.blockserver.disk.driver import Disk
-from costage.blockserver.network.channel import Channel
 from costage.blockserver.network.reply import ReadReply
 from costage.model.errors import ProtocolError, UnavailableError
 from costage.model.striping.geometry import BLOCK_SIZE, Layout, count_blocks
@@ -28,6 +27,7 @@ from costage.protocol.block.frames import (
     cork_socket,
     decode_extents,
 )
+from costage.transfer.channel import Channel
 from costage.transfer.connection import ServerEndpoint
 from costage.transfer.pool import ConnectionPool
 from costage.transfer.read.parts import WHOLE_BLOCK, Part, PartKey, Read

@@ -7,12 +7,12 @@ from collections.abc import Callable
 from typing import Protocol
 
 from costage.blockserver.disk.driver import Disk
-from costage.blockserver.network.channel import Channel
 from costage.blockserver.network.read_counts import ReadCounts
 from costage.blockserver.network.scheduler import Flow, Priority, ReadScheduler
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.auth.capabilities import Claims, RequestClass
 from costage.protocol.block.frames import SLOW_RATE_FRACTION
+from costage.transfer.channel import Channel
 
 MIN_SEND_SIZE = 1 << 16
 # The kernel may hold this much of the server's time in unreserved bytes, ahead of a new reserved read.

@@ -7,7 +7,6 @@ import operator
 import socket
 
 from costage.blockserver.disk.driver import Disk
-from costage.blockserver.network.channel import Channel
 from costage.blockserver.network.dispatcher import Dispatcher
 from costage.blockserver.network.loads import Loader
 from costage.blockserver.network.reply import NotInMemoryError, ReadReply
@@ -24,6 +23,7 @@ from costage.protocol.block.frames import (
     ServerBusyError,
     get_error_status,
 )
+from costage.transfer.channel import Channel
 
 # A queued extent takes about 150 bytes. A connection with nothing queued is exempt from the server's limit.
 MAX_CONNECTION_EXTENTS = 1 << 15

@@ -5,11 +5,11 @@ import socket
 
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.piece import PieceFile
-from costage.blockserver.network.channel import Channel
 from costage.model.errors import ProtocolError
 from costage.model.striping.geometry import PAGE_SIZE
 from costage.model.striping.tags import TAG_SIZE, TAGS_SIZE, Buffer, Extent
 from costage.protocol.block.frames import REPLY_HEADER, STATUS_OK, BlockMissingError, PieceKey, cork_socket
+from costage.transfer.channel import Channel
 
 # Only the event loop's thread uses it, within one call. Bytes that the socket refuses are read again later.
 _SEND_BUFFER = memoryview(bytearray(1 << 19))

@@ -8,19 +8,16 @@ import socket
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from datetime import UTC, datetime
 
 from OpenSSL import SSL
 
 from costage.blockserver.disk.driver import Disk
 from costage.blockserver.disk.group_commit import GroupCommitter
 from costage.blockserver.disk.store import PendingWrite
-from costage.blockserver.network.channel import Channel
 from costage.blockserver.network.decoder import Decoder
 from costage.blockserver.network.dispatcher import Dispatcher
 from costage.blockserver.network.outbox import Outbox
 from costage.blockserver.network.reply import ReadReply
-from costage.blockserver.network.tunnel import Forwarder
 from costage.model.errors import AccessDeniedError, AuthenticationError, CostageError, ProtocolError
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_PARITY_COUNT, get_parity_index, get_parity_number
 from costage.model.striping.tags import TAGS_SIZE, TaggedBlock
@@ -44,6 +41,8 @@ from costage.protocol.block.frames import (
     decode_request_header,
     parse_decoding,
 )
+from costage.transfer.channel import Channel
+from costage.transfer.tunnel import Forwarder
 
 logger = logging.getLogger(__name__)
 
@@ -152,7 +151,7 @@ class ConnectionHandler:
         self._authenticate_client(await self._channel.receive(request.body_length))
 
     async def _forward_connection(self, target_name: memoryview) -> None:
-        self._check_expiry()
+        self._outbox.claims.check_expiry()
         if not self._channel.is_encrypted or self._tasks or self._outbox.has_reads:
             raise ProtocolError("FORWARD needs a TLS connection without pending requests")
         await self._server.forwarder.forward_connection(self._channel, bytes(target_name).decode(errors="replace"))
@@ -163,14 +162,8 @@ class ConnectionHandler:
         self._valid_grants.clear()
         self._outbox.set_claims(claims)
 
-    def _check_expiry(self) -> None:
-        claims = self._outbox.claims
-        if claims.expires_at < time.time():
-            expiry = datetime.fromtimestamp(claims.expires_at, UTC).isoformat(timespec="seconds")
-            raise AuthenticationError(f"the capability of user {claims.user!r} expired at {expiry}")
-
     def _authorize_read(self, request: RequestHeader) -> None:
-        self._check_expiry()
+        self._outbox.claims.check_expiry()
         if (request.content_id, request.grant) not in self._valid_grants:
             self._server.authority.check_grant(self._outbox.claims, request.content_id, request.grant)
             if len(self._valid_grants) >= _MAX_CACHED_GRANTS:
@@ -252,7 +245,7 @@ class ConnectionHandler:
                 del self._writes[write_id]
                 self._start_task(request_id, lambda: self._commit_write(*arguments))
             case Operation.MANAGE:
-                self._check_expiry()
+                self._outbox.claims.check_expiry()
                 self._start_cancellable_task(request_id, lambda: self._server.handle_management(body))
             case Operation.DECODE:
                 self._authorize_read(request)
@@ -311,7 +304,7 @@ class ConnectionHandler:
 
     def _get_write(self, request: RequestHeader, write_id: int) -> PendingWrite:
         """Authorize a block or a commit, and return its write."""
-        self._check_expiry()
+        self._outbox.claims.check_expiry()
         write = self._writes.get(write_id) or PendingWrite(request.key)
         if write.key != request.key:
             raise ProtocolError(f"write {write_id} belongs to piece {write.key}, not {request.key}")

@@ -62,7 +62,11 @@ async def _create_reader(session: Session) -> BlockReader:
     }
     # The first lookup supplies the capability, before any connection is opened.
     pool = ConnectionPool(
-        session.site or "", Capability(b"", b"", 0.0), session.get_ssl_context(), session.config.servers
+        session.site or "",
+        Capability(b"", b"", 0.0),
+        session.get_ssl_context(),
+        session.config.servers,
+        session.list_relay_gateways(),
     )
     return BlockReader(pool, round_trips)
 

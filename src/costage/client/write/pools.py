@@ -15,7 +15,13 @@ MAX_IDLE_POOL_COUNT = 8
 
 class WritePool(ConnectionPool):
     def __init__(self, session: Session, capability: Capability) -> None:
-        super().__init__(session.site or "", capability, session.get_ssl_context(), session.config.servers)
+        super().__init__(
+            session.site or "",
+            capability,
+            session.get_ssl_context(),
+            session.config.servers,
+            session.list_relay_gateways(),
+        )
         self.writers: set[ReplicaWriter] = set()
         self._stragglers = StragglerSet()
 

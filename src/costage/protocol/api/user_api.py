@@ -89,6 +89,8 @@ class StatPath(Request[Entry], frozen=True):
     """Return only where the file is stored, which the scope `storage.poll` permits."""
 
 
+MAX_QUICK_STAT_PATH_COUNT = 100
+"""A `StatPaths` of up to this many paths has the timeout of a single lookup."""
 STAT_ERRORS = AccessDeniedError, PathNotFoundError, UsageError
 
 

@@ -8,7 +8,9 @@ import enum
 import hmac
 import math
 import struct
+import time
 from collections.abc import Mapping
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -56,6 +58,11 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     """A service needs no grants, and may manage the server."""
     is_delegated: bool = False
     """A block server reads for the user, so its reads continue the scans of the user's own connections."""
+
+    def check_expiry(self) -> None:
+        if self.expires_at < time.time():
+            expiry = datetime.fromtimestamp(self.expires_at, UTC).isoformat(timespec="seconds")
+            raise AuthenticationError(f"the capability of user {self.user!r} expired at {expiry}")
 
 
 def compute_proof(secret: bytes, server_name: str, challenge: bytes) -> bytes:

@@ -26,6 +26,8 @@ from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent
 MAGIC = b"CSTG"
 VERSION = 2
 CHALLENGE_SIZE = 16
+RELAY_MARKER = b"\x01"
+"""Precedes the TLS handshake at a gateway, whose port also serves HTTPS and `root://`."""
 
 HELLO = struct.Struct("<4sH64s")
 """The client's first bytes: magic, version, and its site."""
@@ -196,6 +198,11 @@ STATUS_ERRORS: dict[int, type[CostageError]] = {
 
 def get_error_status(error: CostageError) -> int:
     return next(status for status, error_type in STATUS_ERRORS.items() if isinstance(error, error_type))
+
+
+def encode_connection_error(error: CostageError) -> bytes:
+    message = str(error).encode()
+    return REPLY_HEADER.pack(get_error_status(error), len(message), CONNECTION_REQUEST_ID, 0, 0.0, 0.0) + message
 
 
 def configure_wide_area_socket(connection: socket.socket) -> None:

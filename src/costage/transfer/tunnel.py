@@ -1,11 +1,10 @@
-"""Forwards the connection of a client that cannot reach a block server of another site directly."""
+"""Forwards the connection of a client that cannot reach a block server directly."""
 
 import asyncio
 import contextlib
 import ssl
 from collections.abc import Callable, Iterable
 
-from costage.blockserver.network.channel import Channel
 from costage.model.config import split_address
 from costage.model.errors import ProtocolError, UnavailableError
 from costage.protocol.block.frames import (
@@ -14,6 +13,7 @@ from costage.protocol.block.frames import (
     decode_request_header,
     encode_hello,
 )
+from costage.transfer.channel import Channel
 from costage.transfer.detour import ServerEndpoint
 from costage.transfer.sockets import connect_socket
 
@@ -34,9 +34,11 @@ class Forwarder:
     async def forward_connection(self, channel: Channel, target_name: str) -> None:
         """Copy the bytes in both directions until either side closes."""
         servers = await asyncio.to_thread(self._load_servers)
-        addresses = {server.name: server.address for server in servers if server.site != self._site}
+        addresses = {server.name: server.address for server in servers}
         if target_name not in addresses:
-            raise UnavailableError(f"cannot forward to {target_name!r}: it is not a block server of another site")
+            raise UnavailableError(
+                f"cannot forward to {target_name!r}: it is not a block server, or needs no forwarder"
+            )
         with contextlib.ExitStack() as stack:
             try:
                 async with asyncio.timeout(_CONNECT_TIMEOUT):
