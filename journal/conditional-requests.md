@@ -65,3 +65,23 @@ result stays incomplete if that version was, unless this writer's own last save 
 - A late `DeleteBlocks` could remove blocks whose cells had returned to the server.
 - A simulator test assumed that an agent's state is stale 2 s after etcd stops. The broker's lease lasts 2.2 s more,
   and the test had passed only because no audit fell into that time.
+
+## The rules at commit 6b7a550a
+
+Every reply carries the active broker's *revision*: its epoch and its clock. A request that changes the state quotes the
+latest revision that its sender has, with a random id, and names its *subjects*, such as an output, a job or the reporting site.
+
+| The broker finds | Result |
+| --- | --- |
+| A receipt for the id | It repeats the first reply or error. |
+| That the request is older than its oldest receipt, and than an hour | `ConflictError`: the outcome is unknown. |
+| Another epoch, a revision older than 20 s, or a subject that changed after it | The request is superseded and has no effect. A sender that still waits sends it again, with the new revision. |
+| None of these | It executes the request, and commits a receipt with its changes. |
+
+Agents forward a request unchanged. The gateway and the mount renew one only while their own caller waits. Reports
+are ordered in the same way, without receipts. A block server skips a deletion of blocks that it has reported since.
+
+A restore or a rewrite of etcd may drop receipts, so the outcome of an earlier request is unknown too, unless it commits an output.
+
+In the source, such a request derives from `ChangeRequest`; the handler of any other cannot change the state.
+`tests/unit/test_request_guard.py` lists the requests that do not reach the broker, and why a late copy is harmless.

@@ -165,3 +165,84 @@ Wrong guesses and failures:
 What remains at full size with tasks: a small job behind 5,000 more takes 2.3 s (at most 4.0 s), although the broker starts it within 0.1 s of its arrival. The site's
 agent used 130% of a core, and three of six stack samples were in `Inspector._judge_replica`, which lists every block of a replica. A round over 170 running
 task jobs takes 1.5 s. The emulated tasks save no outputs, so `FinishTask` has not run at this rate.
+
+## The rules at commit 6b7a550a
+
+### Commits and checkpoints
+
+The active broker applies changes in memory, commits all that have accumulated as one delta, and only then releases
+their replies. It handles requests and continues a planning round while a commit is in flight. A delta carries the digest of its predecessor, so a follower detects a gap or another history and
+reloads. After a commit timeout the broker repeats the transaction, which reveals whether the first one succeeded.
+If the delta's oldest request expires first, the broker discards its changes and ends its term.
+
+After 2,000 deltas, 200,000 changes or 32 MiB, the broker writes the changed pages in the background, trims the log to
+the previous checkpoint and compacts etcd. Changes are idempotent, so the log replays over a half-written checkpoint.
+etcd holds at most 4,096 pages of the file table. A checkpoint moves the fullest groups of 256 pages into segments, and a
+page in etcd overrides the one in its group's segment. Any page above half the size limit of a delta is a segment too.
+Each agent keeps the same pages and deltas on its own disk, and starts from them while etcd is down.
+
+### Failover
+
+| Interval | Value |
+| --- | --- |
+| Heartbeat of the active broker | 0.4 s |
+| Lease: how long after a heartbeat it may answer from memory | 2.2 s |
+| Silence after which a standby takes over | 2.5 s |
+
+Each transaction compares the leader key, so a paused or cut-off leader can commit nothing once another has been
+elected. A delta also puts a key under an etcd lease that ends before its requests expire. etcd restarts leases at its
+elections, so at most 3 s before each lookup the agent has revoked those that are overdue or of an earlier Raft term.
+A standby that reaches more agents than the leader for 2 s asks it to
+resign. The active broker moves etcd's leadership to its own site, which makes a commit one round trip.
+
+A thread sends the heartbeats while the broker computes, for up to 30 s, but not while it is blocked, such as by a disk.
+Long timeouts, such as `server_lost_timeout` and a job's time limit, accumulate in committed `Timer` records. Time without an active
+broker does not count, and a failover loses at most a tenth of the time that its predecessor had counted.
+Standbys keep the scheduler's large indexes up to date, and hold requests while they take over.
+
+### Overload
+
+The broker handles users' requests in order of arrival, between heartbeats and reports, and refuses more than 2,000
+waiting ones, and any that has waited for 3 s; clients retry. Each agent forwards over one connection. Above 20 submissions a second,
+the reply has the reason code `planning` and no start estimate; the next planning round supplies one.
+
+### What bounds each table
+
+| Records | Bound |
+| --- | --- |
+| Finished jobs | Move to a segment after an hour, 500 at a time. The segment expires after 400 days. |
+| Output names | Move to a segment 10,000 at a time. Once two thirds of the archived names are removed or replaced, the oldest segments are rewritten. |
+| Receipts, and results of uploads | An hour. |
+| Replicas | About 60 MB in etcd. Until it is removed, an output takes 12 bytes in segments and 21 in the file table of each broker and agent. Their indexes add 14 bytes an output in a broker, and 16 bytes a local replica in an agent. |
+| Segment files that no record names | 7 days. |
+
+### Formats
+
+Every stored value is a version byte, followed by MessagePack in a zlib stream. The byte is 2 for the leader's record, and otherwise 1. Deltas and pages
+from after cluster version 3, the present one, start with that version, and a release refuses a later one than its own.
+
+Records are maps tagged with their class name. A release only adds records, requests, enumeration members and fields with defaults, and lists them under
+its version in `model/versions.py`. A broker commits none of them before `admin upgrade`, and a request's path has the version that it needs.
+`tests/unit/test_schema.py` fails for any other difference from a release after 0.3; `python -m tests.schema` records a release.
+ A delta or page
+above 3 MiB is stored in fragments, because etcd 3.4.16 sends no reply above 4 MiB.
+
+| Location | Content |
+| --- | --- |
+| `/costage/log/leader`, `heartbeat` | The epoch and the broker's name; the number of agents that it reaches. |
+| `/costage/log/head` | The epoch, sequence and digest of the latest delta. |
+| `/costage/log/delta/SEQUENCE` | The previous digest, the time and the changes. |
+| `/costage/part/SEQUENCE/EPOCH/OFFSET` | The parts of a delta above 64 MiB. They are written first, and its key then names them. |
+| `/costage/log/checkpoint` | A position, the id counters, the page generation and the segments that hold pages. |
+| `/costage/slow/ADDRESS` | Empty. That etcd member's disk is slow. |
+| `/costage/probe` | Empty. After a failed heartbeat, the broker sends the next one only once two members have confirmed a write of this key. |
+| `/costage/commit-lease` | Empty. A delta writes it under the etcd lease that bounds its commit. |
+| `/costage/environment/JOB-TIME` | A nonce, and a job's environment under AES-GCM. |
+| `/costage/page/GENERATION/TABLE/INDEX` | Records of one table, or the replica rows and recall times of 1,024 files. |
+| `DATA_DIRECTORY/store/segments/SHA256` | Up to 20,000 archive files, 10,000 output names, 500 jobs or 256 pages. It is fsynced at two sites before a delta or checkpoint names it. |
+| `DATA_DIRECTORY/store/catalog-v1.sqlite`, `mirror-catalog-v1.sqlite` | Two copies of the index of the segments. Each query runs on both. If one is missing or they differ, both are rebuilt, and lookups wait. |
+| `DATA_DIRECTORY/store/state-v1.sqlite` | An agent's pages and deltas. Its `user_version` is a digest of all pages; a damaged file is discarded and loaded again from etcd. |
+| `DATA_DIRECTORY/store/environments/` | A copy of each `/costage/environment/` key. A damaged one is loaded again from etcd. |
+| A block server's `log-archive/logs/HISTORY-ID` | Records under AES-GCM, each between two copies of its length: a checkpoint with the environments, then batches of deltas. Each names the position that it reaches. |
+| A block server's `log-archive/segments/HISTORY-SHA256` | A segment as one such record. |
+| A backup | A ZIP file with the members `state`, `environments` and `segments/SHA256`. |

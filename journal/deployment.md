@@ -50,3 +50,40 @@ A job may overrun until another booking needs its slots, so Slurm must not end i
 - The test fails a node with `scontrol update State=DOWN`, not by waiting for `SlurmdTimeout`.
 - The record of a removed server stays in the control state, and its `server_up` metric stays 0.
 - A drain copies at most 100 last replicas a second, and only while `admin drain` runs.
+
+## The rules at commit 6b7a550a
+
+- Only a partition or reservation that nothing else fills, with `slots` × `slot_cpus` CPUs, makes a booking firm. In a shared
+  one, a job keeps its data and its bandwidth while Slurm has it pending. Use
+  `select/cons_tres` and a `DefMemPerCPU` that fits `slot_memory`, so that jobs share nodes.
+- Compute nodes need costage's `python`, and must reach the agents' and block servers' addresses. They share no file with
+  the agent: each pilot connects to it, and gets the configuration and `ca.pem` from it.
+- The agent submits as the user, under the name `costage-JOB-ATTEMPT-TIME`. A job with `--files-per-task` is an array with an
+  element for each worker, and adds an array when it widens. Any other job is one allocation with a task for each process.
+  Each asks for the job's time limit plus 10% or 10 minutes, whichever is more, up to the partition's `MaxTime`.
+- One `squeue` asks about all jobs: every 30 s at rest, each second after a change, and up to three times a second after a pilot
+  has disconnected. It never runs for more than a quarter of the time.
+- Running tasks continue through restarts of the agent and of `slurmctld`, and a pilot keeps its slot until the agent has its results.
+  Put `job_directory` on another file system than the agent's `data_directory`, so that jobs also survive the loss of that disk.
+  Otherwise even a reboot of the agent's host starts no further task of their attempts: a job with tasks queues again, and a pending one without tasks fails.
+- To see what a pilot prints before it connects, add `--output=PATH` to `sbatch_options`.
+
+| Event | Result |
+| --- | --- |
+| `costage cancel`, or a revocation | The tasks get SIGTERM. After `grace_period`, the Slurm job is cancelled. |
+| `scancel` | `cancelled` |
+| A node fails; memory is exceeded | `failed`, with `node_failure` or `out_of_memory`. `costage retry` reruns the unfinished shares. A job with tasks queues again for those of a failed node. |
+| Slurm preempts the job, or `MaxTime` passes | `revoked`, with `preempted` or `time_limit` |
+| Slurm has the job pending, and none of its workers runs | `admitted`, with `slurm_pending` and Slurm's reason, and a notice at the start deadline |
+| Slurm suspends the job | `running`, with `suspended` and a notice. Neither wait counts against the time limit. |
+| The step is killed | `failed`, with `workers_lost`. The batch script, or the account's next job on the node, removes stale mounts. |
+| The job is pending for `start_timeout`, if that is set | `revoked`, with `start_deadline` and Slurm's reason |
+| `slurmctld` is unreachable at the launch, for 2 min or `start_timeout` | The job queues again, with `tasks_lost`. |
+| One worker of a job with tasks is preempted, suspended or out of time or memory | As above for the whole job. The other workers continue, with a notice, unless `--on-revoke stop` revokes it. |
+| `sbatch` refuses the job for a submit limit, a full job table, a drained partition or an unknown cause | `admitted`, with `slurm_pending` and Slurm's message. The agent tries again within 10 s, and an array shrinks to what fits. |
+| The request is invalid, as for an unknown account, or no node is large enough | `failed`, with `launch_failed` and the cause |
+| A node lacks `python` or `scratch_directory`, or cannot reach the agent | `failed`, with that cause. A job with tasks continues while one of its pilots works. |
+
+The site's slots shrink with nodes that are down or drained, and to none once `slurmctld` has been unreachable for 1 min, or half of
+`start_timeout`. Jobs that no longer fit wait in the queue. The backend is tested with Slurm 22.05, without cgroups or
+accounting.

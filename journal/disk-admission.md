@@ -20,3 +20,17 @@ One that exceeds the disks even as a sequential reader is refused. Refusing on a
 the same command and another pattern, and a refusal is final. So the first oversized scan runs alone and may be revoked, and the next one
 with that command gets a notice of its rate. A command with other arguments counts as new, and is revoked again: ten random readers of 1 MB on ten
 disks wait 65 to 68% in `disks random`.
+
+## The rules at commit 6b7a550a
+
+A site books the time of its disks without those of its largest host, less `headroom` (default 10%) or the measured
+writes, up to 25%. After about 3 s of reading, a job's booking follows its measured disk time and link traffic for each byte
+read. Servers reserve the increase only as far as no other job holds it. The measurements outlast a broker failover.
+
+A new job starts from the figures of its user and its command. What its own earlier runs do not confirm may use the reserve
+for the largest host. Until it is measured, for at most 8 s, it is booked at four times a sequential reader or more.
+
+| A job without tasks that needs more than a site's disks | Result |
+| --- | --- |
+| Even if it reads sequentially, with a dataset of over 1 GB a disk | It also reads from other sites, or is refused. |
+| Because of its access pattern | It runs alone. If it would get under half its rate, a notice lowers the rate to what the disks can deliver: once it is measured, or at its start if the same user's command has run before. |

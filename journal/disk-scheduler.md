@@ -100,3 +100,63 @@ allow an eighth, and the agent, which sees the sum, has them fall back to the si
 
 The first version charged the allowance when an operation ended. Ten reads then started on one token, and a later job got 73% of its
 rate in the model. It is now charged at the start, and that job gets at least 98%.
+
+## The rules at commit 6b7a550a
+
+### Order of disk operations
+
+A run is up to 16 MiB that the disk reads or writes in one operation. The server keeps one run, or ten small reads, at the
+disk, and a second run only if that is overdue or no job is reading. It orders the rest by class: reserved reads, then fills, recalls and outputs, then repairs, best effort and scrubbing.
+Reserved reads follow their deadlines, and admission order once they are 0.3 s late. The other classes take turns by user or job.
+While reserved reads run, the other classes also wait as long as the announced runs, in deadline order, would end less than 0.12 s early.
+Queued reads that follow each other within 2.4 MB become one operation. One turn in 16 goes to work that is 2 s overdue
+(30 s for scrubbing).
+
+An arriving piece is written back in runs, each allocated contiguously. Once the unwritten data reaches half of `run_memory`, runs get shorter
+and acknowledgements wait. Blocks wait in up to a quarter of the run buffers (17 to 67 MB) while the announced loads leave more than 16 free,
+and otherwise in the page cache. Blocks for an existing piece are then copied into it, run by run in their class's turn.
+
+### Loads
+
+`LOAD` reads blocks with direct I/O into the server's own buffers, which then answer reads of these blocks or of their pages.
+Other reads go through the page cache, and read only what they ask for. A load does nothing on flash, or if its blocks are in the
+page cache.
+
+Loads that follow each other on the disk and in time form a **scan**, and share runs. A scan holds a loaded block until it has read that
+block whole, or pages of a later one or of the last announced one, or has been idle for 1 s plus twice the announced duration. The block stays
+readable until its buffer is reused. A hard disk's buffers are allocated as its data grows, and stay allocated.
+
+| A run starts | Condition |
+| --- | --- |
+| 0.24 s before its deadline, and 18 ms earlier for each buffer that it leaves free | Eight buffers are free. |
+| When a read needs it | Eight buffers are free for a reserved read, or it leaves 16 free, or the read is due within 0.24 s. It then takes the buffers of the blocks that are needed last. Without any, the read goes through the page cache. |
+
+The last eighth of the buffers is for reserved reads, and fills and repairs hold at most half. A run that does not fit is shortened, once the disk is idle.
+A reserved run, down to five blocks, also ends where the reserved scans need 1.6 times as many earlier blocks as there are buffers.
+
+### Measurement
+
+The server times its reads, scrubbing included, against a reference disk of 200 MB/s and 12 ms a seek. The **speed** is the
+reference's time over the measured time, as the median of three samples of 0.15 s. It falls at once when a run is **overdue**: 50 ms
+beyond 1.25 times its time at the measured speed, or at the reference's if that is lower. An early run may take up to 3.3 times,
+until 0.24 s before its deadline. If an overdue run ends below half speed, the disk stays slow until one is
+faster. Before the first measurement, only a reserved run of five blocks or more can be overdue, after 3.3 times. The speed also falls while no read has returned for 0.5 s. A server that becomes slow sends a keepalive to each client that waits for it.
+
+| Figure | Definition | Used by |
+| --- | --- | --- |
+| Hard disk | A speed below 2.5, whatever the file system or the device reports | Loads |
+| Disk rate | A hard disk's speed times 175 MB/s, the reference's rate in runs | Admission |
+| Service rate | The configured `rate`, reduced as far as the disk is slower than both that rate and the reference, or to the interface's measured rate | Each reply |
+| Slow server | A service rate below half of `rate` | Clients, agents, the broker, metrics |
+| Queue delay | The pending disk and send time of the client's class and those above | Each reply |
+| Disk time | The time of each operation, without its wait behind others, by job. A job is also charged for loaded blocks that only spare buffers had kept, since more load ends that saving. | Admission, metrics |
+
+A disk that cannot read is slow from its first error. Flash that slows down counts as slow only once it is slower than a hard disk.
+
+### Bookings
+
+A job's rate counts the bytes that it is measured to transfer, including gaps, page padding and parity.
+A server reserves an eighth of that rate, or its share of the site if that is larger, since all workers may be on its rows.
+The agent adds up each job's disk time and bytes over the site's servers and the last 4 s. While either exceeds the booking by 5%,
+each server reserves only its share of the site of that booking, plus 10%. The excess is best effort, so a job that costs more than it booked
+starves no other.

@@ -72,3 +72,61 @@ member that was paused or cut off while another is absent. No real ZFS or LVM sn
   next delta, up to 10 s. A heartbeat beyond the revision of a head that was read now reveals the gap.
 - The launcher still searches etcd's files for its own head key. Starting a copy with `--force-new-cluster` would avoid that,
   but copies up to 8 GiB and drops entries whose commit index is not yet saved, which may be acknowledged ones. Not tried.
+
+## The rules at commit 6b7a550a
+
+### Lost disks
+
+| Loss | What happens | Operator |
+| --- | --- | --- |
+| Any one site | Another broker takes over. After `server_lost_timeout`, outputs get a new second replica. | Nothing. |
+| An etcd member's disk is empty or old | `costage serve etcd` has the others commit an entry, then lets the member catch up. If it cannot, it is removed and added again as a learner. | Start it. |
+| An etcd member's data is damaged | Its hash differs from the majority's. At its start it is replaced before it answers. A running member is compared every 5 to 120 s, and killed. | Start it. |
+| An agent's or broker's disk | It reloads the state from etcd and the segments from its peers. | Start it. |
+| A majority of etcd disks | The brokers and agents still have the state. | Stop all members, empty their data directories, and start them. A broker rewrites etcd from the latest copy. |
+| Also all broker and agent disks | A broker replays the log archive. | The same. |
+
+A disk is **confirmed** if it matches a marker in `/dev/shm`, which no rollback of the disk changes and a reboot clears. An
+agent's marker is its latest delta, and a block server's its last write to the log archive. A member's is a hash of its write-ahead log, which a guard process takes when etcd exits.
+The guard also checks every 50 ms that the disk has not been rolled back. If it has, the guard kills etcd, and a disk that
+etcd may have written to since then counts as empty.
+
+A member that starts while the others have no quorum cannot catch up first. Its launcher finds the latest delta in its
+write-ahead log and backend, and lets it vote if both of these hold. Until then it logs `not voting yet` with the reason.
+
+- Every member answers, if only with an empty disk. Or every voter's disk is confirmed, the agents and brokers of at least
+  half of the sites answer, and none has a delta that the members that answer lack.
+- The voters that lack the latest delta are a minority, so every quorum has a member that refuses them as its leader.
+
+An etcd that has had no quorum since its start tells no position, so only members with confirmed disks join it.
+
+So if a host reboots while another member is absent, the quorum waits for that member. If it never returns and you know
+that the disk is current, run `costage admin confirm-disk MEMBER` on the rebooted host. If only the absent member has the
+latest deltas, a majority of the disks is lost: see the table.
+
+A member that is reverted with its memory, or under a mounted file system, votes like one that was paused. Together with a
+member that is behind, it can drop deltas. So after each outage or election of etcd, agents and a new active broker ask the
+brokers and agents of a majority of the sites for their latest delta, and that of their sites' block servers. If etcd lacks it, lookups wait until the broker has rewritten etcd.
+While fewer than half of the sites answer, lookups wait and no broker becomes active.
+A delta is lost only if none of them has it, which takes the failure of two whole sites at once.
+
+A **witness** is a broker or an agent that has a confirmed disk, or that has since its start seen a term begin or passed this check. If no active broker answers and fewer than
+half of the sites have one, as after a reboot of all hosts, the check also needs a quorum of the log archive.
+
+An agent with a confirmed disk opens and describes the archive files that it knows without asking anyone. Any other answer
+about the archive, and every listing, needs an etcd quorum, or every other agent's word that it has no later catalog, with a witness or the log archive.
+
+### etcd
+
+costage uses etcd 3.4.4 or later from `PATH`, or else installs conda-forge's newest. Prefer a maintained release. The
+tests have run on 3.4.16, and those of the control state on 3.5.30; support for 3.6 and later rests on their source.
+
+Older releases can serve a stale read after a pause, and lose watch events. costage therefore orders each read of current
+values in etcd's log, and reloads when a watch has skipped a delta. A member's backend has no checksum, so a second member must
+confirm each such read, each heartbeat and the list of a checkpoint's pages. A replaced member's data moves to `replaced-TIME` in
+its data directory; delete it once the member has rejoined.
+
+An external cluster must be dedicated to costage, which compacts it. It needs TLS from a CA that signs
+only trusted services, since host names are not checked, the JSON gateway, `--max-request-bytes=67108864`,
+`--quota-backend-bytes=8589934592`, and no role-based authentication. Its operator must replace members with old or damaged disks;
+the services log `replace that member` for one that all others contradict.

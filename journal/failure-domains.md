@@ -79,3 +79,41 @@ ten readers, three coordinators reached 200 MB and were killed by the memory lim
 operands. Reading the stripes as an ordinary scan bounds that to 118 MB. With two readers, it raised the rate from 46 to
 73 MB/s, detection included, at 2.9 MB a seek and with disks 26% busy. That misses the target of 150 MB/s. With exactly five
 hosts, a rebuild reads from all disks but can write only to the lost disk's own host.
+
+## The rules at commit 6b7a550a
+
+A file is cut into blocks, and each stripe of k data blocks gets m parity blocks: the XOR, and a second one as in RAID 6.
+Any k blocks give the stripe, so a reader can skip m slow or dead servers. Small files have smaller blocks, so with k = 8
+each parity block adds at most a quarter to any file of 1 MiB or more.
+
+A layout lists rows of servers, with at most m of one `host` in a row. Stripe `s` lies on row
+`(content_id + s div stripes_per_row) mod rows`, so placement is computed and never looked up. `stripes_per_row` is 16,
+or less on disks under 0.54 GB, which would fill unevenly. Those stripes are a **run**.
+
+| Site | k+m | Survives |
+| --- | --- | --- |
+| 10 or more disks on 5 or more equal hosts | 8+2 | any 2 disks, or any host |
+| The same on 4, 3 or 2 hosts | 6+2, 4+2, 2+2 | any 2 disks, or any host |
+| 10 or more disks on one host | 8+2 | any 2 disks |
+| 2 to 9 disks | what leaves the most space | any disk, or any one of several hosts |
+
+`admin check` prints each site's code and usable space. Unequal hosts leave some space unused; if three quarters or more
+would be, the site is protected against disks only. Replicas in a layout that survives less than the site now allows are
+restriped in the background, outputs first. That evicts other cached files only as far as the new stripes need more space.
+
+The mover computes tags in the same pass as the archive checksum, and commits no piece until that checksum matches. A tag is
+seeded with the file's content id and the offset, so a swapped or stale block fails verification like a flipped bit.
+
+| Replica state | Meaning |
+| --- | --- |
+| `FILLING` | Space is reserved, and a recall, fill or upload is writing pieces. |
+| `SEALED` | Every block is stored or can be reconstructed. |
+| `DAMAGED` | It lacks more blocks of a stripe than parity replaces. The others are still served, and used for repairs. |
+| `UNRECOVERABLE` | Damaged, and all sites together lack a block of the file. Only then may a file with several damaged replicas be recalled. |
+| `DELETING` | The tombstone. Space is credited when the servers confirm the deletion. |
+
+When a server is lost, the broker gives its cells to other servers in each row that parity can rebuild and that then still survives a host, and the agent
+rebuilds the blocks. Other rows keep the server's name, so their blocks are found again if it returns.
+
+A draining server's cells move in the same way. Where a row has no spare server, a `Restripe` record has the agent copy
+the replica into the site's new layout under a new generation, which replaces the old one once it has every block.

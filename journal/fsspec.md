@@ -44,3 +44,31 @@ all. Keeping the file's first pages would save two of them, and only for files t
 ## `exists` swallows every error
 
 An expired token would look like a missing file. `exists` and `isfile` are overridden.
+
+## The rules at commit 6b7a550a
+
+Installing costage registers `costage://` URLs with fsspec, for reading and writing. The storage options are `config`,
+`site`, `token`, `allow_incomplete` and `wait_timeout` (seconds).
+
+| Behaviour | Reason |
+| --- | --- |
+| `timeout` is ignored. | coffea passes 60 s, which is shorter than a recall. |
+| `cat_ranges` raises errors, unless `on_error="return"`. | Older uproot releases would parse a returned exception as data. |
+| `exists` and `isfile` raise every error but a missing path, also through a cache. | An expired token must not look like a missing file. |
+| A range read of a file that another writer or a catalog import has replaced raises `ConflictError` until `invalidate_cache()`. | uproot keeps no file open, and would mix the two versions. |
+| `mv` renames each file, and copies no data. | A copy followed by a removal would delete a file that is moved onto itself. |
+| `mv` moves nothing if one file's target is another's source or target. | One of the two files would be lost. |
+| A path that exists is never expanded as a glob, not even by `glob` or `fsspec.open_files`. Nor is an existing directory at the start of a glob. | `rm("a[1]")` would remove `a1`. |
+| `get` and `put` transfer 16 files at a time. A `put` of more saves those of up to 1 MiB in batches, without a callback for each file. An error or Ctrl-C cancels the others, and no target changes afterwards. | A small output takes several round trips between sites. |
+| `cat`, `cat_ranges` and `rm` also work on 16 files at a time. `get` and the reads recall their cold files together. | Each cartridge is then mounted once. |
+| `copy` and `mv` keep an incomplete output incomplete. `get` refuses one without `allow_incomplete=True`. Its local copy has the sticky bit, which `put` turns back into the mark. | An unfinished output must not look complete. |
+| With `zip://NAME::costage://PATH` and `zip={"mode": "w"}`, the archive is saved once the members that the URL names are closed. Any other member needs the ZIP file system's `close()`. | fsspec would leave that to garbage collection, which saves nothing. |
+| An append or update through `simplecache::` or `filecache::` starts from the latest version. Reads may return the cached one. | It must not undo another writer's save. |
+| With `allow_incomplete`, a cache uses a subdirectory of its `cache_storage`. | Other readers would get its incomplete copies. |
+| An uproot file that was opened through a cache, an archive or `dir::`, or its pickle, raises `ConflictError` if it would read another version. With a cache, its open reads the whole local copy once. | It would mix the two versions. |
+| `blockcache::` opens the file directly, and stores nothing. | It would mix the blocks of two versions. |
+| `mkdir` does nothing. | A directory exists while it has a file below it. |
+| Transactions are refused. | Each output is saved when it is closed. |
+
+`uproot.recreate` first saves an empty file and then opens it with `r+b`. From that open until `close()`, `stat` marks
+the empty file incomplete.

@@ -34,3 +34,28 @@ a mount namespace that hides the testbed's directory.
 
 A hold for memory is mapped by its code and not tested, since the pool has no cgroups. Authentication other than `FS`, a remote scheduler
 and pools without any permanent machine are not supported.
+
+## The rules at commit 6b7a550a
+
+- Each submission is one cluster of the vanilla universe, with a job for each pilot, under the batch name `costage-JOB-ATTEMPT-TIME`.
+  Its only input file holds the pilot's credential, so `condor_q` does not show it. A job with `--output` needs no shared file system.
+- HTCondor starts each pilot by itself. The shares of a job without tasks wait, in their slots, until the last one has a slot.
+- A job starts once. After an eviction or a hold, the agent removes it, and submits a new one if tasks remain.
+- `submit_options` adds submit commands, in which `$(time_limit)` is the job's limit with its margin, in seconds:
+  `submit_options = { accounting_group = "physics", "MY.MaxRuntime" = "$(time_limit)" }`.
+- The site's slots shrink to the CPUs of the slots that the collector lists and `slot_constraint` selects. So a pool that adds machines
+  only for waiting jobs needs one that stays.
+- Tasks' directories are in HTCondor's sandbox, and go with it. Set `scratch_directory` to keep those of failed tasks with `--output`.
+
+| Event | Result |
+| --- | --- |
+| `condor_rm` | `cancelled` |
+| An eviction, a hold of a running job, or a removal by a policy | `revoked`, with `preempted` and HTCondor's reason |
+| A hold for memory; for `allowed_job_duration` or `allowed_execute_duration` | `failed`, with `out_of_memory`; `revoked`, with `time_limit` |
+| The job is idle, or a user or a policy holds it before its start | `admitted`, with `htcondor_pending` and the hold's reason |
+| `condor_suspend` | `running`, with `suspended` and a notice |
+| A machine fails | After 5 s of silence, a job without tasks is revoked with `unresponsive` and runs its unfinished shares again, and one with tasks gets a notice. Twice `job_max_vacate_time` (30 s) later, the pilots count as ended, and their tasks run again. |
+| The scheduler is down, or refuses the job for a `MAX_JOBS_*` limit or a submit requirement | `admitted`, with `htcondor_pending` and the message. A job with tasks submits as many pilots as fit. |
+| `submit_options` are invalid, the account is root, no slot is large enough, or HTCondor cannot start the pilot | `failed`, with `launch_failed` and the cause |
+
+For one worker of a job with tasks, the results are as under Slurm. The backend is tested with HTCondor 23.9, without cgroups.

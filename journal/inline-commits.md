@@ -68,3 +68,38 @@ The modelled disk charges no rotation for a sequential append, so a real one pay
 - Generations first kept the old path's lifetime of 60 s in a recovery's range of lost generations. Every small save of the next 45 s would have looked like an output that the state lacks.
 - An inline save writes for 5 s into an outage, before any record exists. A recovery that cannot confirm its state then finds unknown pieces far more often than with reservations.
 - `FinishTask` gained a receipt, and with it the refusal of requests that precede a recovery. An independent check found that it failed tasks.
+
+## The rules at commit 6b7a550a
+
+### Saving an output
+
+| Step | Up to 1 MiB: inline | Larger, or after a declined inline commit: reserved |
+| --- | --- | --- |
+| Space | None is reserved. Each agent may have a share of 5% of a server, and at most 32 MiB, in pieces that no commit has adopted. | The broker checks the name and the quota, and reserves space at two sites. |
+| Write | The client sends the data with its commit. Its agent writes both replicas over open connections, within 3 s. | The client writes both replicas. A site that fails is replaced by the next nearest. |
+| Evidence | The agent signs a receipt of the pieces that the servers have just synced. | The agent asks the block servers which pieces they hold now. |
+| Commit | The broker checks the name, the quota and the space. It declines the commit unless both replicas are readable in layouts that take new ones. | The broker commits the name only if both replicas are readable; otherwise the client saves the output again. |
+| A repeated commit | Gets the first reply, from the request's receipt | Gets the result that is recorded under its upload id |
+| Pieces without a commit | Their generation states a deadline, 15 s ahead. The broker then refuses the commit, and the agent deletes them. After its crash, an audit does. | A refusal deletes them, and so does `upload_timeout` without a renewal. |
+
+The broker replies once the log archive has the commit at two sites.
+
+One request carries up to 100 inline outputs, and 2 MiB. `put` uses such batches, and each output succeeds or fails by itself.
+`FinishTask` carries the first batch of a task's outputs. Its other outputs are staged first, without a name, and one delta names all of them and finishes the task.
+
+### Data directory
+
+| Path | Content |
+| --- | --- |
+| `disk.json` | The format version and a random disk id, which is new whenever the directory is found empty |
+| `pieces/CONTENT_ID-GENERATION` | A header, the record, each block with its number and tags, and an index |
+| `incoming/` | Uncommitted writes, removed at each start |
+| `piece-log-0`, `piece-log-1` | Write-ahead logs of small pieces, each up to about 1% of the capacity or 32 MiB. A record starts on a page: an epoch, a length, a hash and a msgpack list of pieces |
+| `log-archive/` | A copy of the control log, on two servers of each site, and the latest leader's epoch |
+
+A commit writes the index, fsyncs the file, renames it into `pieces/`, fsyncs that directory, and then replies. Blocks
+that are added to an existing piece are synced before the index that lists them. A damaged index is rebuilt from the blocks.
+
+A new piece of an output, up to 2.4 MB, is durable after one sync of the log, which concurrent writes share. The syncs take at most a quarter of the disk's time, unless
+that would put them more than 80 ms apart. The piece's file follows without a sync, and a checkpoint syncs all such files after 30 s, or once the log is half full.
+The last run of a larger output piece goes before the other writes. A start replays the logs over the files that a power failure has damaged. The audit that follows removes a deleted piece that the replay has restored.

@@ -29,3 +29,10 @@ truncates SQLite's write-ahead logs. Its test searches the raw files for zlib st
 Any difference in the environment cannot be an error: two logins differ, and no list of their variables is complete. A
 variable that the command names is an argument, and so are the input files. For all others the submission returns the
 old job, says so, and names them. The comparison uses keyed hashes, so it outlasts the environment.
+
+## The rules at commit 6b7a550a
+
+An environment may hold passwords, so it is not part of the replicated state. The broker encrypts it with a key derived from
+`capability.key`, and commits it to its own etcd key together with the job. The agent that launches the job reads it, and
+keeps it in the job's directory until the attempt ends. The broker deletes it when the job completes, or 30 days after
+any other end. Every broker and agent keeps a copy of the encrypted value on its disk, for a rewrite of etcd.

@@ -58,3 +58,51 @@ A history of 160 s (`--seed 11 --admin-operations control-loss --low-thresholds`
 - If both holders of a site fail, and there is no third site, saves wait for a whole copy.
 - A copy's segments are verified only when they are read. Its log is written anew daily.
 - [A quorum rule](recovery-quorum.md) has since replaced the wait for one copy, the lag of 15 s, and the wait for dead servers.
+
+## The rules at commit 6b7a550a
+
+### The log archive
+
+Two block servers of each site, on different hosts if possible, each have a complete copy: a checkpoint, every later delta, the
+segments and the jobs' environments. The active broker writes it after each commit to etcd, encrypted with a key derived from `capability.key`.
+
+| Event | Waits until |
+| --- | --- |
+| The reply to a save, rename or removal; the state `completed` of a job with `--output`; the deletion of an output's pieces, or of those that a restripe has replaced | Two sites have synced the delta. |
+| The reply to a change of jobs, settings or the catalog; any other final state of a job | The same. While the servers of only one site answer, two of them suffice; while none answers, etcd does. |
+| Recalls, reads, launches and reservations of space | Nothing. |
+
+Until then a change is visible, but its request waits, or times out with `not yet durable` and the sites that lack it.
+
+| Quantity | Value |
+| --- | --- |
+| Cost of a reply | One round trip between sites and one `fdatasync`, on the fastest server of the two fastest sites. Concurrent replies share them. |
+| A server that is late | After 50 to 500 ms, every copy gets the delta. After 1 s, another server of the site gets a copy, and the surplus one is later erased. |
+| Other copies, and deltas that nobody awaits | One `fdatasync` every 2 s at most. The assignment of a recall and the end of a job are sent at once. |
+| Size of a copy | The checkpoint and the segments, plus deltas of 4 MiB or the checkpoint's size. A copy is then written anew, and at least daily. It is not part of the server's `capacity`. |
+
+### Replay
+
+A new broker reads the archive if etcd is empty, or if an agent, a broker or a block server has a delta that etcd lacks. It asks every
+server in its configuration file, and continues from the longest chain of the highest epoch, unless a peer has as much. Without
+witnesses at half of the sites, etcd may be old, so brokers and agents compare it with the archive in the same way.
+
+| The servers that answer | Suffice if |
+| --- | --- |
+| Have a copy | Every server answers. Or at all sites but one, every server answers and one has a copy on a confirmed disk. |
+| Have pieces, but no copy | Every server answers. |
+| Have neither, as in a new cluster | Every server of two sites answers, or all but one do. |
+
+A server that the latest state lists as unreachable is not awaited, if its site had another copy. When it returns, its copy counts only once
+other servers of two sites have stored that return. In a cluster of two sites, one site stores it, so this exception needs a confirmed copy at both.
+
+Meanwhile lookups and requests wait, and `admin status` names the servers. Give up one that is gone by removing it from the brokers'
+configuration file, which needs no restart.
+
+After a replay:
+
+- Open uploads start again. A request that was sent before the loss may end with `OutcomeUnknownError`.
+- Job ids skip a million, so that none is used twice. In an empty state whose servers have pieces, they continue from the Unix time.
+- If the archive is ahead of every peer, and fewer than half of the sites have a witness, unfinished jobs fail, and the broker searches all servers in the background for outputs that the state lacks, such as an upload in
+  progress. If it finds one, `admin status` asks for a salvage. Until the search or the salvage ends, no unknown piece from before the
+  loss is deleted, and no drain ends. A lost server is given up once it is drained, or absent from the configuration file.

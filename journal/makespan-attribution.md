@@ -51,3 +51,25 @@ That is the mover's time, and it is 2 s in `cold-job`.
   a remote scan had booked all of its disks (the simulation overstates the disk cost of a scan that its link limits); or its cache was full of later jobs' files ([plan order](plan-order.md)). The one real case was not reproduced.
 
 Not explained: nothing was run on separate machines.
+
+## The accuracy of the simulation
+
+With the defaults, against single real runs: `one-machine` on 32 cores, and the others on 8. "An eighth" divides sizes and all
+rates but the disks' by 8. One run on separate machines took 1,549 s, and its simulations 1,060 to 1,240 s.
+
+| Workload | Real makespan | Simulated | Jobs on-rate: real, simulated |
+| --- | --- | --- | --- |
+| `one-machine`, seeds 1 to 3 | 395, 422, 327 s | -10, -13, -2% | 16 to 24, 25 to 26 |
+| The same with their drive and disk efficiencies, 0.79 and 0.67 | | +4, +7, -5% | 25 to 26 simulated |
+| `full-cache`, an eighth | 235 s | -2% | 8, 8 |
+| `small-files`, short of CPU time | 175 s | -12% | 31, 60 |
+| `development`, short of CPU time | 101 s | -32% | 2, 8 |
+
+Its assumptions, at commit 6b7a550a:
+
+- A job reads one dataset of 1 to 3 TB with 20 to 60 workers at 50 MB/s. Half of the jobs read 10 to 50% of each file.
+- Dataset popularity follows Zipf's law with the exponent 1.2. The drive count depends strongly on it, so measure yours.
+- A drive reads 400 MB/s, mounts in 80 s and seeks in 30 s. Caches start with what LRU would hold.
+- Disks serve reads in admission order. Each mover, each job's outputs and the fills then get equal turns. Outputs take cache space until their job ends; in the week, only
+  link and disk time.
+- In the week, the broker decides in steps of 10 s, and takes about 300 s to measure a job, against 3 s in a real cluster.

@@ -156,3 +156,42 @@ which would save the second request of each unaligned megabyte.
 it is listed would break "`ls` never recalls", and recalling it at the first `open` could read terabytes for one file. The mount
 instead waits for four cold files opened in listing order, and then keeps as many recalls ahead as files were opened.
 The copy now takes 8.6 s, and `tar` 8.3 s.
+
+## The rules at commit 6b7a550a
+
+### Locks
+
+`flock` and `fcntl` locks on an output exclude your processes on all mounts, whichever version of the path each has open. A
+lock gives its holder the latest content, unless the file has unsaved writes; if those are an update of an older version, it fails with `ESTALE`.
+An `fcntl` request that would deadlock fails with `EDEADLK`. Shared locks on archive files and a job's inputs apply to one mount.
+
+| Event | Result |
+| --- | --- |
+| A lock is requested | It takes a round trip to the broker. Even a non-blocking request waits out an outage, and 15 s after a failover. |
+| A file is unlocked after an update in place, and is still open | Other mounts and tasks stay excluded until the update is saved: by its `close()`, or as an incomplete version after 10 s without an exclusive lock. |
+| An output is incomplete while another mount has an exclusive lock on it | An open waits up to 30 s for its completion. An empty one can be opened and locked at once. |
+| A directory is locked with `flock` | The kernel grants that itself, also with `-n`. The holder's first lookup or listing of an output then waits for other mounts' holders. After 120 s, that and all later ones under this lock fail with `ENOLCK`. |
+| The holder's mount is killed, or reaches no broker for 15 s | Its locks expire. If an output that a holder has read then changes, the holder can change no output. |
+| The holder of an exclusive lock, or its child, reads an output or finds it absent, and another client then saves it | The holder's replacement, append, removal or rename onto it fails with `EIO`. Read the output again, and repeat the update. |
+
+The last case needs an expired lock, or a writer that takes none. The open fails, or the `close()` if the other save comes
+later. The mount logs that, and it fails a job. Outside a job, if the lock has expired, the other client's version is marked incomplete, since it lacks the update.
+
+SQLite connections on several mounts can share a database if each closes it after writing. WAL mode needs shared memory, and so one mount.
+A mount holds at most 10,000 locks.
+
+### Limits
+
+- A mount carries about 500 MB/s of a scan, gaps included, and then takes a core and 800 MB of memory. A reader of less than a tenth
+  of each file at 50 MB/s waits for that, and so does any sparse reader on a machine without idle cores. `read_ranges` and fsspec
+  transfer only its ranges.
+- Other modes, owners and times are accepted and not stored. Links are not supported.
+- An empty directory exists only on the mount that created it.
+- Renaming a file is atomic. A directory is renamed file by file.
+- Writes to a shared mapping after its descriptor is closed leave the output incomplete.
+- Each name below `outputs/USER` or a task's directory takes a request to the site's agent, about 2 ms.
+  Names in the archive are cached for 1 s, which a catalog change outwaits; after that, a file's lookup waits for an agent.
+  Outside jobs, those of a large listing stay valid for 10 s while the agent confirms the catalog; otherwise their directory blocks for that time.
+- The mount keeps at most 200,000 files in memory, and every directory that the kernel caches.
+- If two mounts replace one output without a lock, the last save wins.
+- A task sees only the saved versions of other tasks' outputs, so close a shared output before you release a separate lock file.

@@ -130,3 +130,47 @@ A paused server costs a paced reader 1 ms, and an unbuffered read up to 101 ms. 
 - A late ping on a briefly full link made slow readers reconstruct, at eight times the bytes: 18% against 7 to 8%.
 - After a failover, parity waited at the server behind later runs of the same piece, and sparse readers waited 50%.
 - The first version counted none of the bytes that a worker took from the page cache.
+
+## The rules at commit 6b7a550a
+
+Reads that move forwards are a scan, however sparse and whatever the file's format. The client chooses k servers of the
+row, and has them load the scan's next runs into memory.
+
+| Access | Recognized from | Servers load | The client fetches |
+| --- | --- | --- | --- |
+| Sequential | The first 64 KiB of a file, or two adjoining reads and 2 MiB inside it | 2.5 s ahead | Whole blocks, 1.5 s ahead |
+| Sparse, one range at a time | The fourth read, or the seventh inside a file | The same | The same, gaps included |
+| Sparse, with `read_ranges` | The first call, or the second inside a file | The same | The pages of each call, when it is made |
+| Random, or with gaps above 4 MiB or 1/32 of the file | | Nothing | The 4 KiB pages of each read |
+
+So a sparse reader costs the disks its whole span. It costs the network that span too, unless it uses `read_ranges`; such
+a reader should compute on one call's data while it waits for the next.
+
+Read-ahead starts small and grows with the scan. It continues into the next files of `COSTAGE_FILE_LIST`, and on a job's
+mount into the worker's next task. Without a reservation, it ends 48 MiB of the reader's own bytes ahead. A scan survives eight random reads, and a close if the file is opened
+again within a second. A handle follows up to eight interleaved scans, each from its twelfth read. The handles that read
+one file through a mount's page cache share their scans and buffered blocks.
+
+While a task's program starts, the servers load the first 1.5 s of its first file. A job's mount puts them into the
+page cache, and has 1 s more loaded. A program that scans its files repeatedly gets read-ahead from the last into the first. After a sparse first
+pass, 0.3 s of that are read in case another follows, or 1.5 s on a mount. A mount expects as many passes as its
+previous task made; during its first task it also buffers up to 96 MiB of the next one.
+
+A job's workers start together. So for its first 10 s, a process fetches from another site in deadline order, at its
+share of the link's unbooked rate, of which it can save 0.15 s; tasks are exempt. A worker below 2.6 MB/s buffers parts of blocks, down to 64 KiB.
+
+All handles of a process share a buffer of 128 MiB for each of its workers, and of at least 512 MiB in a mount.
+`COSTAGE_READ_AHEAD=32MiB` changes the total.
+
+Up to 300 MB/s of span, a job's mount fetches a run at its own site whole, once that is within 1.5 s, so that servers need not hold it.
+The mount copies up to 192 MiB ahead of a reader into the page cache, and leaves holes whose requests show where the
+reader is. Between them it assumes that a worker keeps its rate. A page that the kernel evicts before its read comes
+from the buffer. The first 96 MiB of a file's next pass stay mapped until it starts, so that a program which evicts the
+pages behind it does not evict them.
+
+Each request says when its data is needed, given the reserved rate and the data that the worker is still processing. A
+worker's deadlines are earlier by the time that it has waited in about the last 8 s, up to 2 s, so that no worker collects
+the delays of several queues.
+
+A process with one worker lowers Python's switch interval to 0.2 ms, so that a thread that holds the GIL does not stall
+the I/O thread.

@@ -67,3 +67,22 @@ The agent's loop is full at this size. The profile is flat: a third of the loop 
 and no line of costage has more than a tenth. 5,000 heartbeats a second are the largest count, so the idle cost still grows with the
 workers. They exist for the notice within 5 s of a silent supervisor. The next step is to end pilots' connections in a second process, which
 forwards only events and silences.
+
+## The rules at commit 6b7a550a
+
+A compute backend only starts, counts and cancels **pilots**: supervisor processes that run a job's tasks. Each pilot
+opens one WebSocket over TLS to its agent, which carries the launch record, the configuration, tasks, tokens, notices,
+usage, logs and results. Compute nodes share no file with the agent.
+
+| Concern | Mechanism |
+| --- | --- |
+| Authentication | A random secret for each attempt, in the pilot's environment. The first process to join with a rank keeps it. |
+| Breaks and restarts | Events and commands are numbered, and each side sends again what the other lacks. The agent acknowledges an event, and sends a command, only once it is synced to the attempt's **journal**. |
+| Each task starts once in an attempt | The journal has every assignment. The tasks of a lost pilot wait for the next attempt. If the journal is damaged or may be old, no further task is assigned. |
+| No wait between tasks | Each worker holds its next task, and starts it without the agent. The agent takes it back for an idle worker, or when the job narrows. |
+| Shares | A share is a task for the worker with its index. All are assigned once every pilot has joined, or after 30 s. |
+| Logs | They are records of the journal, and a task commits only after its logs are synced. If it has standard output, it also waits until another site's agent has a copy of the journal. A follower's long poll reads only new records. |
+| Liveness | A pilot reports each second, or every 2 s at a site with over 2,000. The agent counts no silence while it is paused or cut off itself, and allows 30 s after its restart. |
+
+`Dispatcher` in the agent and `PilotSession` in the pilot perform no I/O. The hello has the protocol's version, and an agent
+refuses any other.

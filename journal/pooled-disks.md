@@ -95,3 +95,53 @@ delays every decision as much, and the cost for each file stays.
 Of 1,500 random jobs on 60 random clusters, no job with a process for each worker was refused that whole shares could place. The 93 others were
 reservations or processes with many threads. The broker cannot tell which of their threads reads a file, so all may read one source at once. Their
 client would have to choose among the copies.
+
+## The rules at commit 6b7a550a
+
+### Plans
+
+A plan names the site from which each file is read. Files are copied to the job's site while it has space, and are
+otherwise read over reserved link bandwidth. With `--site any` the broker picks the site with the earliest start.
+A site whose disks the job is expected to exceed counts as starting half a time limit later.
+
+Some jobs would miss their rate over a link. If their data fits the site's cache, they wait for its space, for up to half
+of their time limit:
+
+| Job | Needs locally |
+| --- | --- |
+| One that reads sparsely, or uses the mount on hard disks and is not yet measured | Every file |
+| One that runs for less than 600 round trips, with up to ten files a worker | Each worker's first file |
+
+A declared or measured scan waits for as long as other jobs run, if it has tasks or its span on the mount exceeds 250 MB/s a worker.
+
+Any other job does not wait for fills that take over a quarter of its run time, if a link can be booked instead. A running job
+gets other sources when one fails or is overbooked, and a job with tasks narrows to what its links carry. Forecasts come from observed transfers, with the configured rates
+as ceilings. For 60 s after a backlog, a link is booked at no more than twice what it has carried since.
+After a job starves on a link, its observed rate counts for `server_lost_timeout`, doubled with each repetition.
+
+A link shows congestion only under load. So a job's tasks, and readers that move, take a quarter of a link or twice
+its present load, and twice as much every 2 s.
+
+### Disks are one pool
+
+A job takes disk time at its own site first, and then at any site that has its files, the archive included, within the links' rates.
+Whole shares or tasks move, in the middle of a file if necessary, but only those of a job that has not missed its rate:
+
+| Job | Its readers may move |
+| --- | --- |
+| Sequential: its measured or declared (`--read-fraction 1`) disk time is under 1.8 times that of a stream | At once |
+| A scan through the Python API with `--read-fraction` | At once |
+| One that is not yet measured | After it has waited for disk time or fills for half of its time limit, unless its command has starved before |
+| One that seeks without `--read-fraction`, or whose link traffic is over 1.8 times its reads, like a mounted scan | Never: it returns to its site as soon as it fits |
+
+After such a wait, a job also reads remotely what its fills have not delivered.
+
+| Event | Result |
+| --- | --- |
+| A job lacks disk time at a site | Other jobs' readers leave that site, the latest first. So scans and unmeasured jobs run beside their data. |
+| It still lacks disk time | It starts or widens with as many readers at each site as fit there. |
+| Disks slow down or fail, or a job costs more than it booked | Readers leave the overbooked site. |
+| A link congests | Its readers move to other sites, or else to their own, where they use the reserve for a host. |
+| The disks at a job's site have the time again | Its readers return, 10 s after their last move at the earliest. |
+
+No move delays the guaranteed start of another job, or goes to a site where a job waits for cache space. `costage status` shows the bytes from each source.

@@ -42,3 +42,46 @@ A starting job paces itself at 94% of its link, while the agent leaves unreserve
 not need: 188 and 46 MB/s of 200 in `greedy_readers`. Servers now charge a job's reads above its steady rate to the link's
 unreserved bucket. Together with the deadlines and the corrected rate measurement (`bugs-read-path.md`), sequential workers
 wait 0.8 to 1.4%. This change's own gain was not measured.
+
+## The rules at commit 6b7a550a
+
+### Order of replies
+
+The server keeps its queue in the process and gives the kernel about 15 ms of data at a time, so a new urgent read
+overtakes what is queued. Spare capacity is always used.
+
+| Priority | Reads | Order among them |
+| --- | --- | --- |
+| 1 | A job's reads up to 1.1 times this server's share of its rate | Earliest deadline; admission order among reads over 0.3 s late |
+| 2 | A further 0.5 times that rate, for reads that avoid a slow server | Earliest deadline |
+| 3 | Fills for admitted jobs | Round robin |
+| 4 | Repairs | Round robin |
+| 5 | Best effort, and a job's excess | The user or job that was served least recently, whatever its connection count |
+
+One turn in 32 ignores priorities, so that no connection stalls. While a link carries a reservation or recalled files,
+the site's agent divides its unreserved rate among the servers and movers. That limit applies to all but priority 1.
+
+The unreserved rate is 95% of the link less 1.2 times the bookings of running jobs, and at least 4% of the link (with the
+default `headroom`). A booking counts four times for 1.5 s after its launch. The destination's agent starts fills at
+that rate, and in all at no more than 30% of its servers' rates (10% for 1.5 s after a launch at the site). That limits
+their mean rate: a single large file travels as fast as the link allows, at up to 90% of each server's rate. Movers and
+fills pace their packets, so that they build no queue in a router or in front of a healthy server.
+
+A read that waits for the disk delays no reply from memory.
+
+### Limits
+
+An unknown operation or an invalid body length closes the connection before the body is read.
+
+| What | Limit |
+| --- | --- |
+| Handshake | 10 s |
+| Connections | 16,384, or half of the descriptor limit |
+| One page read | 1,024 extents and 4 MiB; the client splits larger reads |
+| Pending reads on a connection | 4,096, with 32,768 extents |
+| Loads on a connection | 256 pending, of 64 blocks each, with 1,024 pending blocks of one piece |
+| Queued disk operations of one job or user | 16,384 |
+| One `DECODE`; the operands of all, beyond which they queue; their unsent results | 1 MiB; 18 MiB; 6 MiB |
+| Open writes on a connection | 256 |
+| A write that stops inside a block while others wait for its buffer | 3 s |
+| An output's record; a management message | 64 KiB; 16 MiB |

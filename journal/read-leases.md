@@ -74,3 +74,12 @@ to the writer's agent to await the copy at its site. That changes what an acknow
 Of the broker's 6.7 ms for a task with three outputs, at 28 tasks a second on three cores, the handler takes 21%, the scheduler's ticks 13%, and requests to etcd and the archive about 25%.
 The last two are paid for each delta, not for each task. No function stands out. I expected more workers to share each delta, but 48 on the idle machine
 ran only 33 tasks a second, at 6.6 ms. What limits that rate is unknown; [earlier runs](inline-commits.md) had 27 to 38.
+
+## The rules at commit 6b7a550a
+
+For 10 s after a lookup, an agent renews a lease on that user's outputs, or on the archive's names, and answers from its own state. It confirms each delta to the broker.
+Until every holder has confirmed a change, or its lease has ended, the broker holds the replies that reveal the change, and so does every other agent.
+The confirmations overlap the round trip of the log archive, so only a more distant holder slows a save. Without a lease, a lookup reads etcd.
+
+A lease ends 1.2 s after the broker's latest heartbeat, and a new leader waits that out. So a site that is cut off delays the saves that it watches by at most 1.2 s, once.
+A site that confirms a delta later than 0.25 s gets no lease until it is fast again. The sites of a file's replicas may lag by the agent's delay.

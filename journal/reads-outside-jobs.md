@@ -41,3 +41,14 @@ recalls, counted twice, fit. Each user so leaves as much of the reserve as they 
 
 So feasibility is checked twice. A job that fits only without pins waits as `pins`, and claims no space. Pins count with 20% more there, because a job that passes
 the check but does not fit its servers is refused after two idle minutes. A drain does not move a pinned replica that tape can replace: it is staged again.
+
+## The rules at commit 6b7a550a
+
+These rules apply to archive files, through every interface, and also to a job's reads outside its datasets.
+
+| Event | Result |
+| --- | --- |
+| A cold file is opened | It is recalled to the nearest site with space. Such recalls may fill `best_effort_fraction` of a cache in one recall window. A further quarter of that is for users who have recalled little: each leaves as much of it as they hold. |
+| A user opens four files of a directory in listing order, the first of them cold | The next ones are recalled in advance: up to four for each opened file. They count against the recall quota. |
+| A file of another site is opened twice within ten minutes | It is copied to the readers' site, eight files at a time, without evicting a retained file. Running readers move to the copy within 5 s. |
+| It is opened within 2 s of another open | The reader waits for that copy: for up to 5 s plus twice its transfer time, unless that exceeds 30 s or half of the reader's timeout. |

@@ -28,3 +28,21 @@ Seeds 1 to 3:
 With the smaller blocks of `small-files.md`, that job has 60 files again and runs on all three seeds. With the paced fills of
 `staging-pacing.md`, 1.08 to 1.12 bytes enter the worst site for each distinct byte. Computing parity at the destination
 would remove most of the rest, at the cost of one more local copy of each byte; it was not built.
+
+## The rules at commit 6b7a550a
+
+The testbed's library (`costage.testbed.tape.TapeLibrary`) is a directory that all drives share.
+
+- A cartridge is in one drive at a time. A mount takes `mount_time`. Another drive may take a cartridge whose own
+  has been paused or stalled for 5 s.
+- A read of a file that has moved to another cartridge is deferred, and one of a file on no cartridge fails.
+- A read that does not continue at the head's position takes `seek_time` first. Positions are file sequence numbers.
+  Streaming past a gap takes its size over `rate`, which the log counts as `seek_time`.
+- A drive streams at `rate`, at most 0.25 s ahead of its consumer.
+- The log has one `mount` event a mount, and one `read` event for each MiB that reached the consumer. Besides the
+  documented fields, events have `duration`, and reads `seek_time`. After 0.1 s in which the buffer was full, a read has
+  `thread_times`: the seconds for which the drive's thread ran, queued for a core, or was blocked. A transfer that a crash interrupts has no event.
+  `costage.testbed.tape_log.summarize_tape_log` computes amplification and repeated reads.
+- Each drive writes to a cartridge of its own, and logs a `write` event for each block. `TapeLibrary.corrupt_writes` flips a bit in a file's next writes.
+- Content is a copy of a local file, or `module:function` of `(path, offset, length)`. The default,
+  `costage.testbed.tape_content.generate_content`, differs by path and offset; `matches_content` checks it.

@@ -4,7 +4,7 @@
 pilot imported its modules lazily from a package that `pip` had replaced. MessagePack decoders also drop an unknown field silently, so an old
 broker would have accepted a new option and ignored it.
 
-**Decision.** A release only adds, and lists its additions by cluster version. [The manual](../docs/deployment.md#restarts-and-upgrades) has the steps.
+**Decision.** A release only adds, and lists its additions by cluster version. [The manual](../docs/operations.md#restarts-and-upgrades) has the steps.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |

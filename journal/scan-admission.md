@@ -35,3 +35,16 @@ It limits only which scans run together, not one job's rate or sources.
 The simulated makespan of seeds 1 to 10 went from 331 to 334 s, which is within the noise. **The simulator has no waits, and no real run has shown the gain.**
 Seed 1 on 14 cores of a busy machine kept 18 jobs on rate, as before. Its job 23 needs 1.9 GB/s by itself, which exceeds the new capacity, and still waited 23%.
 Only evening out those files helps such a job, for instance by restriping them.
+
+## The rules at commit 6b7a550a
+
+A scan costs the disks its span: its rate divided by the fraction that it reads. Jobs that cost over 1.5 times a sequential reader, or
+are not yet measured, also book the site's `scan_rate`. That is 35% of the streaming rate of all its disks, plus 0.3% for each MiB of a
+server's `run_memory`, up to 70%. At that load scans stay on rate beside a slow disk or a lost host. While older files have a lost disk's blocks
+on its neighbors, the capacity falls in proportion to their extra load.
+
+| With `--read-fraction` | Result |
+| --- | --- |
+| Until the job is measured | It is booked at its span, on the mount also on links, instead of at the figures of similar jobs. |
+| Its span exceeds the site's `scan_rate`, and it has no tasks | It also reads from other sites, or is refused. The default `--workers` fits. |
+| A mounted worker's span exceeds 500 MB/s | A notice at its start lowers the rate to what the mount delivers. |

@@ -101,3 +101,69 @@ that missed their rate, most of the wait was the first read.
 
 Without faults, the same seed gave 52.9, 46.3 and 39.7%, with 48, 40 and 35 jobs on-rate. Seed 102 with faults and the
 exponent 1.4 gave 42.4, 39.0 and 38.4%.
+
+## The rules at commit 6b7a550a
+
+### Order
+
+The queue is sorted by operator priority, then by fair share and age. A user's past use has a half-life of 4 h. A job
+without cached data ranks as if it had arrived one time limit later.
+
+While jobs wait for tape and those of a site need more than its cache, the first 24 of each site follow the order of the
+read plan instead, within each priority. So jobs that share files run together, and release their space sooner.
+Jobs without tasks that need no further recall go first, and the plan favours the jobs that fair share ranks first. A later job may go first within these bounds:
+
+| Job | Protection |
+| --- | --- |
+| Each site's first that waits to start | It is admitted once all of its files are on order. When they are on disk, no later job starts if its time limit could delay it. |
+| The first that finds a site's cache full | It claims the space that is released there. Eight cached jobs may still pin theirs, and any whose files it could not evict. |
+| Each site's first by fair share | After 90 mount times as the first, it also precedes the order of the read plan. |
+| The first that waits for tape | After 90 mount times without a recall, it requests all of its files. |
+| A user's earlier jobs that need tape | Later jobs of that user leave them the recall quota that they need. |
+| Every admitted job | No job starts if that would break its start deadline. |
+
+### Tasks
+
+A job with `--files-per-task` pins a window of tasks: two for each worker, or up to 5% of the largest cache. So its
+dataset may exceed all caches. Rounds plan only its next 10,000 files: cached ones first, then those of one cartridge for each drive. Its width follows the ready tasks and the free resources. It stays in the queue while it
+runs, and gives up slots at the ends of tasks to a job that ranks before it. Its time limit runs in proportion to its width.
+If its site's `slots` no longer hold one worker, it queues again once its running tasks have ended.
+
+Any other job starts when all of its files are readable, and releases each slot when that share ends.
+
+### Cache and tape
+
+- Space is reserved before a file is sent to a cache. Transfers that no job needs any more are cancelled.
+- A file's last replica is retained until its recall window ends. If it is evicted earlier, its next recall waits for that end.
+- Eviction takes, in this order: replicas that no waiting job needs, of which a surplus one counts as four times as old; retained files whose window
+  ends within 30 mount times; surplus replicas of waiting jobs; other retained files, if no site has space; last replicas that a
+  spool can deliver again; and last
+  replicas of later jobs, if they can be recalled sooner than other space is free. Within a kind, the least recently used dataset goes first.
+- A job requests all of its recalls at once while the waiting recalls take under a tenth of all caches, and always
+  from a library that orders its own reads.
+- Otherwise a search chooses the read plan of the first 96 jobs: the mounts, and the order in which the files are used. It simulates
+  the drives and each site's cache, link, slots and disks, so that the caches do not fill with parts of datasets.
+  Up to 30 s of each drive's reading, within `spool_capacity` less the largest file, may then wait in its spool until 20 s before its use.
+- A job that claims a site's space copies its files there as space becomes free. It moves the last replicas of later jobs to other
+  sites, if it then fits. If those are full, the sites exchange files.
+- A waiting job keeps its retained files, and may run before a job that waits for their space. Parts of datasets get space
+  only while an order remains in which all of their jobs fit.
+- Another job evicts those files only if their recall window ends within the time that it has waited, or if no job can start
+  in an idle cluster. While an agent or a server is unreachable, it first waits for `server_lost_timeout`. An output evicts a waiting job's files only
+  after 10 s in which no other site could take a copy.
+- Files that are cancelled before their tape read do not count against the recall quota.
+- Outputs outrank cached files. A job releases its inputs when its workers have exited, and a site where an output waits
+  for pinned space takes no further pins. The readers of some files there move to copies at other sites.
+
+### Limits
+
+The queue holds 20,000 jobs, and 5,000 for one user. A planning round covers the first 24 waiting jobs of each site and 32
+others, so far down a long queue the reasons and estimates are old. With over 200 jobs, a new job that can start does not wait for its turn in
+the round: it is planned as soon as the first waiting job of its site has a guaranteed start. In a burst of many users' submissions, it does wait.
+
+A job without tasks that must start with remote reads does not probe its link, and can be revoked if the link congested while it was idle.
+
+Each process of a job reads within the rate of one source, and all workers of `reserve()` count as one process. So such a job is refused
+if one process needs more than any single site or link gives.
+
+To size a cluster or compare policies, see sizing.

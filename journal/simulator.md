@@ -98,3 +98,36 @@ ten, and `repeated recall` once showed in none of 40. It now also evicts (3 of 6
   reported that block by then or the restripe makes no progress. The check accepts this where a fault took a block.
 - At a site with at most nine servers, a row has no spare server, so it stays without parity after a loss until a
   server joins or the lost one is drained.
+
+## The rules at commit 6b7a550a
+
+| Real code | Modelled |
+| --- | --- |
+| `BrokerCore`, with the scheduler | etcd as one fenced log with leases; elections and group commit |
+| `StorageReconciler`, `JobTracker` | Block servers and their disks, the replica writer, lookups, workers |
+| etcd's vote after a restart | The members' positions; forwarding through a third site |
+| `ArchivePlanner` and `ChainSelector`, in `test_log_archive.py` | Failovers, and servers that crash, pause, slow down, drain or lose their disks |
+| `ReadLeaseTable` and `ReadLeaseHolder`, in `test_read_leases.py` | Failovers, losses of control state, lagging watches and clock rates |
+| `Dispatcher` and `PilotSession`, in `test_pilots.py` | Connections that break and repeat frames, the journal, the backend; duplicate, killed and frozen pilots |
+| `DriveScheduler` | Drives, spool and ledger |
+| `ReadPlanner`, tags and parity, on real bytes | The client's side of the upload protocol; the network |
+
+The faults are crashes, power loss, pauses, mute processes, empty and old disks, corrupt and swapped blocks, write
+errors, disks that fail for good under a running server (`EIO`, `ENOSPC`), slow servers, agents and movers, partitions (also one-way), lost, delayed and duplicated messages, etcd outages, drive failures,
+tape errors, clock skew, servers that join, vanish or drain, a lasting cut of one link, requests that arrive long after their
+answer or their writer's exit, and the destruction or rollback of a site.
+
+| Module of `invariants/` | Requires |
+| --- | --- |
+| `reads.py` | Every returned byte is right. A read fails only for a file that is corrupt on tape or removed, and waits at most 15 s while a copy is reachable. |
+| `durability.py` | An acknowledged output is in the log once, and on disk at two sites. No deletion or drain takes one of its last two copies. |
+| `names.py` | A request that was answered, was abandoned or belongs to an ended attempt undoes no later change. |
+| `reservations.py` | Slots and links are never overbooked. Inputs are staged at launch and never evicted. A job is created once, runs once an attempt, and starts by its deadline or is revoked. A completed job has one output of each task. Reasons have numbers. |
+| `recalls.py` | A block is read from tape once in a window, unless a read failed or a copy was lost; a repeat has a cause. A spool keeps each file whose last replica was evicted because of it. |
+| `copies.py` | A replica is sealed or damaged, and a server is lost, only if the disks and links justify it. |
+| `convergence.py` | Every job, recall, read and save ends. Outputs are on working disks at two sites, pieces are repaired, and no file is left that two damaged replicas could rebuild. No block, booking or spool file leaks, and the space accounting is exact. |
+
+`test_cluster_mutations.py` breaks the system on purpose and expects each of these to fail.
+
+The simulator does not model link bandwidth, so the cluster tests check workers' rates. They also cover the asyncio
+shells, the catalog's segments, and an etcd that loses committed data.

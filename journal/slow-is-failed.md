@@ -97,3 +97,18 @@ busiest disk was 61% busy, which puts the limit near 350. What bounds that run w
 The monitor replaced the fixed pause after a failed small write. The readers' estimates, the hedges of etcd requests and of the log archive, and the penalties of copy
 coordinators remain: they act within a request, long before a verdict. A local repair still waits for a slow disk of its own stripe.
 The simulator has slow servers, agents and movers, but neither etcd's disks nor link rates.
+
+## The rules at commit 6b7a550a
+
+Each service reads the kernel's counters of its disk. A disk is slow once its busy time exceeds four times that of a hard disk for the
+same commands by 1.2 s, so load alone never makes it slow. It is fast again when later commands have made up for that, after 10 s at the
+earliest. An idle disk gets one 4 kB write a second. A file system without one block device, such as NFS or ZFS, is not measured.
+
+| Slow part | While there is an alternative |
+| --- | --- |
+| Block servers, beyond their site's parity | Saves, recalls, fills and repairs use other sites; a running save moves within 2 s. The log archive uses other servers. The stored blocks still count. |
+| The path to a site: below about 400 kB/s, or cut | Saves, and recalls outside jobs, use other sites. An agent probes a path only while they use it or it is slow. |
+| An etcd member | It gives up etcd's leadership, and its site's broker resigns. External members are not measured. |
+| A broker, or its clock more than 60 s from those of most peers | It resigns. |
+| A mover | Other movers get its unread orders. |
+| An agent | Jobs for `--site any` start elsewhere. Its own jobs have the reason `agent_slow`. |

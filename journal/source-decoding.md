@@ -42,3 +42,9 @@ A lost host costs about 1.1 s once, the delay before a failover over a link. Dro
 - **The decoding server** gave up on an operand after 35 ms without a ping, as a local client does. One such error cost 2.6 s of doubled bytes. It now waits 0.1 s.
 
 By accident we also ran the new client against old servers, which close the connection at the unknown operation. It read correct data, and waited 19 to 26%.
+
+## The rules at commit 6b7a550a
+
+`DECODE` asks for data blocks that the server does not hold. The row names the servers of k operands, and has an empty name in each
+other column. The server reads the operands from its own site with the client's claims and grant, so they count against the client's booking and
+continue its scans. It verifies the result, and so does the client. The request fails if an operand fails, answers no ping, or is 1 s past the deadline.

@@ -40,3 +40,16 @@ The two versions ran one after the other, not alternately, so only the last row 
 After `destroy_site`, `costage logs` at another site printed all 200 lines of a job once, after the 30 s timeout for its own agent.
 
 Not done: a lost copy is not replaced, and a job that did not complete is not read from copies.
+
+## The rules at commit 6b7a550a
+
+A task commits only once its standard output is on disk at its site, and in a copy at the nearest other agent that answers. If its site
+is lost, `run`, `logs` and `read_logs` deliver a completed job's output from the copies, whole and once, or they fail. The logs need no
+quota, and create no file under `/outputs`.
+
+| Limit | Detail |
+| --- | --- |
+| No other agent answers | Tasks commit after 3 s for each agent, and the copy follows when one returns, unless their own agent restarts first. |
+| Large output | It is copied after its task has succeeded, at 1 MiB a round trip. |
+| Retention | Each site keeps logs for 7 days, and at most 20 GB of its own and 20 GB of copies. A lost copy is not replaced. Use `--output` for a result that must last. |
+| A job that did not complete | Its logs are read only at its own site. |

@@ -27,3 +27,18 @@ site, had the same flaw. It now lowers only the rate against which starvation is
 `--on-revoke continue` committed a plan with the rate 0 and its old `source_rates`, and an agent divided by that rate. Both now change in one record.
 
 The notice at the end of a short job needs 10 s of reading and a fault as the cause. Below that, any `cat` of a small file would get one.
+
+## The rules at commit 6b7a550a
+
+In a job of several tasks or shares, a starved one gets a `task_revoked` notice. Its reads raise `ReservationRevokedError`, and it gets
+SIGTERM 2 s later, or at once on the mount. The others continue. A job with `--files-per-task` has one worker fewer for each such
+task, until none has starved for 60 s. When the others have ended, the job queues again as `tasks_lost`, for the starved tasks.
+A job without tasks keeps its pinned dataset for that attempt.
+
+`--on-revoke` applies to the whole job, which is revoked only in these cases:
+
+- No task of the attempt has finished when it ends, or all of them have starved.
+- With `--files-per-task`, the starved tasks outnumber the finished ones by `--workers` plus 2.
+- The task outlives its grace period, as on a hung mount, or it starved at a gateway.
+
+With `--on-revoke continue` no task is stopped, and the job continues at best effort.

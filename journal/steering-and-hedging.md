@@ -54,3 +54,30 @@ shared a saturated machine and gave 0.5, 2.9 and 11.5 s, so they do not show a g
 
 Ranking servers by the queue depth in their replies was dropped for healthy servers: with deadlines, most of that queue is
 read-ahead that an urgent read overtakes.
+
+## The rules at commit 6b7a550a
+
+Servers report their speed and their disk's backlog in each reply, and a worker starts with its agent's list of slow
+servers. When a reply is late, the client pings that server and then three others of the row. A ping needs no disk, so it
+tells a busy disk from a paused server or a congested path.
+
+| Situation | Reaction |
+| --- | --- |
+| A disk is slow, or a server has failed | Its coming runs are loaded from parity instead. That takes no extra disk time, and for whole blocks no extra bytes. A read of pages needs the same pages of k blocks. At another site, the parity block's server combines them, so the link carries no extra bytes. |
+| A slow server does not answer the read of a loaded block at once | It has reused that buffer, so its other loaded blocks move to parity too. |
+| Over a quarter of a site's servers, and more than two, are slow | Planned loads stay where they are. |
+| A server cannot combine the pages | The client fetches them itself, for ten times as long as that attempt took. |
+| A disk's backlog exceeds the row's by 0.25 s | Parity replaces it for the next run of a scan that fetches whole blocks. |
+| Only one server's ping is late: by about 35 ms, or 0.3 s over a link | It is avoided until it answers, and for up to 3 s more. For the first 0.25 s, only urgent reads leave it, and none for a slow disk. For unbuffered reads of a file with one copy at another site, the limit is 1 s. |
+| A read is overdue by 0.5 s plus three times the site's usual delay | The same. A general overload so causes no parity reads. |
+| A server refuses a block or returns wrong bytes | Another route starts at once. Corruption is reported to the server, which checks its copy. |
+| The pings of three servers behind a link are late | Reads move to another site's copy for 20 s. A reader leaves its own site only after pings of 2 s. |
+| The link to a site is cut | A block server at a third site forwards the connection until the link returns. Fills, recalls and saves do the same. |
+| An avoided server recovers | Pings find that out, and it is used again. |
+| No copy is reachable | The read blocks until one is, until the job is revoked, or until the `timeout` given to `open`. |
+
+The workers of a job divide their reads of a one-block file among that block and its parity blocks.
+
+A random read around a slow server costs k seeks. A site that runs such readers near its disks' limit can set
+`data_count = 1` in its `[[sites]]` table, which stores copies instead of stripes, in at least twice the files' size. The
+setting applies to layouts that are created afterwards.

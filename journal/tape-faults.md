@@ -33,3 +33,42 @@ Rucio's hashed paths became an option of the backends. Hashing at the import wou
 and a second path for each file would have changed the catalog's format.
 
 None of this has run against a real CTA or dCache.
+
+## The rules at commit 6b7a550a
+
+### WLCG Tape REST API (CTA, dCache)
+
+| The service | Result |
+| --- | --- |
+| is unreachable, or refuses the credentials | The mover is out of service until that is fixed. |
+| refuses a download, such as after an eviction | Deferred, and staged again. After status 503 or an interruption, the download first gets three attempts. |
+| sends an empty body, an HTML page, a file of another name or a later range | Deferred, like an interrupted download. |
+| sends the file with another size, or reports that it is corrupt | A failed read, unless other files have the same symptom, `HEAD` contradicts the size, or the door also serves a name that cannot exist. |
+| reports that the file is missing | A failed read if `archiveinfo` agrees, and still lists a file that this mover has downloaded, also before a restart. EOS's "does not exist or is not accessible" also needs status 404 from the door. If `archiveinfo` lists the file, the error must have its path, and persist after another file's download. |
+| cannot stage the file, and gives its locality as `LOST` | A failed read. |
+| reports any other error for the file | Deferred, and staged again. |
+
+### Failed and deferred files
+
+A file fails only with evidence about the file itself: its data has the wrong size or checksum or keeps stopping at one byte, or the tape system says
+"no such file", "file does not exist", "file not found", "checksum mismatch" or "media error". After three failed reads,
+reads of it raise `IntegrityError` and the jobs that need it fail. Any other error defers the recall: it is repeated
+without limit, reads of the file wait, and other files go ahead.
+
+A fault of the service can look like one of a file, so the mover compares files:
+
+- While several files have developed one symptom since the latest delivery, they are deferred. If it persists after the
+  next delivery, their reads fail. A missing file needs no such comparison if its directory or `archiveinfo` confirms it.
+- A recall command that writes more than 16 KiB and then fails at the same byte twice, with another file delivered in
+  between, has failed a read. Without such a delivery, or within an hour after another file recovered from an unexplained
+  error, that takes 30 attempts. With `{offset}`, a repeated attempt starts 1 MiB early.
+- A mover whose reads have all been deferred for `server_lost_timeout` passes those files to another mover.
+- Deferred files that make no progress lose their spooled part when another file needs the space.
+
+```sh
+costage admin recalls            # failed files, deferred recalls and movers that are out of service, with their errors
+costage admin recalls --retry    # also clears the failures, so that the next read recalls each file again
+```
+
+A failure also ends after one recall window, with `costage retry` of a job that needs the file, and when an import moves
+or replaces the file. To give up on a file that stays deferred, remove it.

@@ -47,3 +47,43 @@ A model compared `tests/tape_rest_server.py` and `tests/cta_library.py` with the
 | The same | `onDisk` and releases go by path, not by request | Differs; the library of `test_stage_queue.py` reports and cancels by path |
 | EOS `PrepareManager` | One message for a missing and an inaccessible file | Set by the tests |
 | CTA's scheduler | It mounts for enough bytes, enough files or an old request | Lacks the file count, which only mounts sooner |
+
+## The rules at commit 6b7a550a
+
+### Order of reads
+
+The broker assigns all pending files of a cartridge to one mover, and lists its cartridges by urgency. The mover reads
+the mounted cartridge in position order, including files that are requested meanwhile. While other cartridges wait, it
+makes at most two passes. An idle cartridge stays mounted, but another drive may take it.
+
+If the files in a gap take less than `seek_time` to pass, estimated from the sizes of their neighbors, the mover calls
+the backend's `stream_to_position` instead of seeking. Nothing of those files is transferred or recalled. The built-in
+backends leave positioning to the tape system.
+
+### Failures
+
+| Event | What the mover does | Second tape read |
+| --- | --- | --- |
+| The mover crashes | Verifies its spool files again, and resumes a read at the spool's end | none |
+| One destination server is slow or down | Seals the replica with parity; the site's agent repairs the piece. Keeps up to 1,000 such spool files, for the recall window or until the space is needed, in case another server fails first. | none |
+| The destination is unreachable, or the broker changes it | Keeps the spool file, and sends it again | none |
+| No broker answers | Continues with its orders; starts no read after `server_lost_timeout` | none |
+| The order is withdrawn | Keeps the spool file until its recall window ends or the space is needed | none |
+| An order repeats a read within the window without a cause | Logs an error, and defers it to the window's end | none |
+| The drive fails or stalls, or the spool's disk is full | Sends the complete files, and returns the other orders. The next mover fetches the spooled part of the interrupted file from its `address`. | the block in progress, `read_failed` |
+| The mover loses power | Resumes each file at its first block that does not match its tag | what was not yet fsynced, `read_failed` |
+| The checksum or the size is wrong, on tape or in the spool | Reads the file up to three times, counted over all movers, then fails it and the jobs that need it | `read_failed` |
+| A kept file is damaged or lost after its last replica was evicted | Reads it again, from its first damaged block | `copies_lost` |
+| The mover returns with an empty or old disk | Keeps its orders, but first waits until the destination's agent has sealed the copies that it had sent | its unsent spool files, `copies_lost` |
+| Every disk copy of a file is lost | Reads it for the next job or reader | `copies_lost` |
+| The mover is unreachable for `server_lost_timeout` | The broker gives its orders to other movers, which wait likewise | its unsent spool files, `copies_lost` |
+
+A drive has stalled when it delivers nothing for `server_lost_timeout` plus three times `mount_time` and `seek_time`.
+Each further stall in a row doubles that timeout. A file that stalled the drive, or during whose reads it failed twice, is
+read after the other files, and gets no doubled timeout while they wait.
+
+Each read that may repeat bytes, such as any that was ordered before a reboot of its mover's host, is logged as `recalling PATH again, with cause CAUSE`.
+Spool files are fsynced every `spool_sync_interval` (0.1 s), so the spool's disk must write at the drive's rate.
+`ledger.sqlite` in `data_directory` holds the reads of one recall window and the highest broker epoch; orders
+from an older epoch are ignored. A corrupt ledger is renamed to `ledger.sqlite.corrupt`, and the mover continues as with
+an empty disk.

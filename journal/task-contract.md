@@ -73,3 +73,50 @@ A content check for coarse timestamps at first also ran between `{file}` runs, w
 | A stated error | local 2: `touch -m` on a copied match cannot be told from a write of equal bytes, so both fail the task |
 | Outside the contract | K9 through a link or a daemon; K10, a path that the program computes; R8-6, a copied file that the task renames to an output and changes |
 | Still open | R17-5 and R17-7, the sender of a signal |
+
+## The rules at commit 6b7a550a
+
+### The working directory
+
+Each task runs in a private copy of the submit directory, with an empty `$TMPDIR` of its own.
+
+| Option | The copy is taken | A successful task's changes |
+| --- | --- | --- |
+| None | At the launch, and again at a `retry`. The site must share the directory. | Return to the submit directory, exactly once. |
+| `--output GLOB` | At submission. It is stored encrypted, and above 24 kB counts against your quota. | The matches are saved under `/outputs/USER/JOB/INDEX/`. A notice names the other files, which are dropped. |
+| `--optional-output GLOB` | Likewise | Likewise, but the pattern may match nothing. |
+| `--shared-directory` | Never: tasks run in the submit directory, as under Slurm, and can share a log, a lock or a database. | Stay as they are written. A task that has started runs again only with `--resumable`. |
+
+| In the submit directory | In the copy |
+| --- | --- |
+| Up to 1,000 files and 50 MB: first those that the command names, then code, then other files of up to 5 MB | Copied |
+| Files past these limits | A link. **If the original changes, tasks that use the link fail** as `input_changed`; on NFS or with `noatime`, all do. Remove large results before a job that overwrites them. |
+| The largest directories, if all have over 1,000 entries together; hidden ones, virtual environments, mount points, links that lead outside, and neighbors up to `../../../` | A link |
+| A path that `--output` gives without wildcards, or a file past the limits that matches `--output` | Omitted |
+
+Paths into the submit directory in the command's arguments, `PATH`, `PYTHONPATH`, `LD_LIBRARY_PATH` and `ROOT_INCLUDE_PATH` point at the
+copy. With `--output`, an argument does so only for a copied file with data, or a match. `$COSTAGE_SUBMIT_DIRECTORY` is the original.
+**costage neither tracks nor undoes what a task writes through a link or by any other path.** Python writes no bytecode unless you set `PYTHONPYCACHEPREFIX`.
+
+### Background processes
+
+Processes that outlast a successful command get 30 s, and are then killed with a notice. A file that they had open for writing
+returns with the suffix `.incomplete`, and fails the task if it matches `--output`. The task also fails if one of them still uses the job's
+mount or has read through the library, if the kernel hides its open files (setuid, `ssh-agent`), or if a signal kills one. Exempt are SIGPIPE, the command's own `kill`, and SIGTERM, SIGINT or SIGHUP
+in the first second. Their exit statuses are not checked: use `wait $!`.
+
+### Side effects
+
+costage never repeats a side effect that it knows of. These need `--resumable`, at `submit` or `retry`:
+
+| A task has | Without `--resumable` |
+| --- | --- |
+| Started under `--shared-directory` | It does not run again: `retry` is refused, and a requeue fails the job as `not_resumable`. |
+| Appended to or updated an output that another task or run, or you, had created; or another task has done so to its own | The same. |
+| Created an output outside its job's directory | Its next run may read or replace that output, and fails if it appends to it or updates it. |
+
+A replacement is no update, even if it is made from the old content: a rerun repeats the edit of `sed -i`.
+
+`--resumable` says that a task continues where its earlier run stopped, or that you have undone that run. A file that several tasks have written then stays,
+also in the job's directory. Keep the data of a task beside its checkpoint, because its other files in the job's directory still move.
+A task that has lost a file to `retry --exclude` can neither read nor extend its earlier outputs: remove or replace them.

@@ -55,3 +55,25 @@ in each period took the whole pause.
 
 The mount publishes which threads read from it last, and which are inside a handler, where it does the counting. Only workers below
 90% of their rate are sampled. The wake-up delay is deleted.
+
+## The rules at commit 6b7a550a
+
+guarantees.md gives the conditions. They are measured in three steps:
+
+| Where | What it does |
+| --- | --- |
+| Each process, the mount included | Counts each worker's bytes, and its seconds of waiting by cause, in a file under `/dev/shm`. |
+| The job's supervisor on that machine | Adds up each worker's counters four times a second, and issues the notices. Waits of concurrent processes overlap as independent events do. For a mounted worker below 90% of its rate, it samples in `/proc` how long requests wait outside the mount's handlers. While a mount's heartbeat is late, its running workers count as waiting. |
+| The site's agent | Gets the supervisor's notices at once, and each worker's bytes, waits, CPU time and peak memory each second. |
+
+A window may start between two samples, so each check counts the bytes of 0.25 s less, and the waits of 0.25 s more, than a window. The first
+window may start up to 0.75 s early. A worker just within a threshold can therefore get a notice too.
+
+A process without a supervisor, or in a container with a private `/dev/shm`, checks its own counters. The notice follows
+the cause that took the most time:
+
+| Cause | Time that counts | Notice |
+| --- | --- | --- |
+| Round trips | Of a request that read-ahead did not make, the plan's round trip and 15 ms; 100 ms more if the request is too small to reach the reserved rate. The first 0.5 s of a lookup. The mount's own work on a request, and its wait for CPU time. | `rate_reduced` |
+| No reservation | Reads of files outside the dataset, and lookups of outputs outside the worker's share. | `warning`, repeated at doubling intervals |
+| Block servers, agents or the mount | All other waiting. | `task_revoked` or `revoked`; `rate_reduced` for a smaller shortfall |

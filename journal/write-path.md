@@ -91,3 +91,17 @@ the runs in which every process needed more CPU time. The full size was not run.
 - We expected encrypting straight into the socket to halve the cost of uvloop's TLS. In CPU-s/GB on loopback, twice each: uvloop 0.96 to
   0.98, `SSLSocket` 0.86 to 0.90, with `TCP_CORK` 1.01, pyOpenSSL with it 0.72 to 0.88. The gain is in parallelism only.
 - Keeping every delivered spool file for reuse, up to 5% of the disk, helped to fill a disk that five movers shared. Spares now expire after 10 s.
+
+## The rules at commit 6b7a550a
+
+Recalls and saves use one writer (`transfer/write/writer.py`). It computes parity, and sends each server its blocks in
+stripe order. A slow server that parity covers delays nobody: the replica is sealed without it, and its piece follows
+within 30 s or is repaired.
+
+For a fill, a repair or a restripe, the agent makes one block server the coordinator:
+
+| File | Who moves the blocks | Bytes on the link for each byte |
+| --- | --- | --- |
+| Above 32 MiB, with a source of the same stripe width | Each server fetches its own piece. The pieces that suffice for reading go first. | 1.25 for 8+2 |
+| Above 32 MiB, with another width | Several servers each read, encode and write some runs; one, if many fills are waiting. | 1 |
+| Smaller files, and blocks that no source has | The coordinator reads or reconstructs them, and writes them to their servers. | 1 |

@@ -1,4 +1,4 @@
-"""The procedures of docs/deployment.md, without the testbed: each host is a loopback address and a directory."""
+"""The procedures of docs/deployment.md and operations.md. Each host is a loopback address and a directory."""
 
 import contextlib
 import getpass

@@ -1,4 +1,4 @@
-"""The crash-safe store of one disk's pieces. `docs/block-protocol.md` describes its directory."""
+"""The crash-safe store of one disk's pieces. `docs/formats.md` describes its directory."""
 
 import contextlib
 import errno

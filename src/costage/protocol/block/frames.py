@@ -1,4 +1,4 @@
-"""The frames and errors of the block protocol. `docs/block-protocol.md` describes the exchanges."""
+"""The frames and errors of the block protocol. `docs/formats.md` describes the exchanges."""
 
 import contextlib
 import enum
