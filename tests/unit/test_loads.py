@@ -226,3 +226,21 @@ async def test_failed_disk_reports_itself_as_slow_at_its_first_error(cluster, co
     with pytest.raises(IntegrityError):
         await load_blocks(connection, range(4))
     assert 0 < connection.service_rate < SLOW_RATE_FRACTION * cluster.servers["a"].rate
+
+
+async def test_merge_reads_only_bytes_that_its_scheduled_read_has_cached(connection, monkeypatch):
+    def record_segments(piece, segments, **_):
+        cached_offsets.update(
+            offset for start, length in segments for offset in range(start, start + length, PAGE_SIZE)
+        )
+
+    def record_read(piece, length, offset):
+        read_offsets.update(range(offset - offset % PAGE_SIZE, offset + length, PAGE_SIZE))
+        return read_content(piece, length, offset)
+
+    cached_offsets, read_offsets, read_content = set(), set(), PieceFile._read_content
+    monkeypatch.setattr(PieceFile, "is_cached", lambda *_: False)
+    monkeypatch.setattr(PieceFile, "cache_segments", record_segments)
+    monkeypatch.setattr(PieceFile, "_read_content", record_read)
+    await write_piece(connection, KEY, [create_block(KEY, number) for number in range(20, 40)])
+    assert len(read_offsets) > 20 * BLOCK_SIZE / PAGE_SIZE and read_offsets == cached_offsets
