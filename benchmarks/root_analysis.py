@@ -1,7 +1,8 @@
 """Time ROOT analyses over `root://` from costage and from XRootD, in turn. Run as `python -m benchmarks.root_analysis`.
 
 It needs root privileges, and `XROOTD_PREFIX` must name a conda-forge environment with `root_base`. The data is in the
-page cache. A time covers the opens and the event loop, but not the start of ROOT.
+page cache. A time covers the opens and the event loop, but not the start of ROOT. With that start, the
+48 runs and the generation of the files take about 8 minutes.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import re
 import statistics
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 from benchmarks.xrootd import XrootdServer, get_executable
@@ -47,7 +49,7 @@ def main():
     parser.add_argument("--files", type=int, default=4)
     parser.add_argument("--entries", type=int, default=4_000_000, help="of each file; an entry has about 34 bytes")
     parser.add_argument("--repeats", type=int, default=5)
-    options = parser.parse_args()
+    options, started_at = parser.parse_args(), time.monotonic()
     servers = (Server(count=5, rate=1250e6),)
     topology = Topology(sites=(Site("archive", servers=servers), Site("east", 4, servers, gateway=True)))
     paths, ratios = [f"/data/events/{index}.root" for index in range(options.files)], []
@@ -83,6 +85,7 @@ def main():
             for name, runs in durations.items():
                 ratio = medians[name] / medians["XRootD"]
                 print(f"{analysis}, {name}: {medians[name]:.2f} s ({min(runs):.2f} to {max(runs):.2f}), {ratio:.2f}x")
+            print(f"{time.monotonic() - started_at:.0f} s elapsed", flush=True)
             ratios.append([medians[name] / medians["XRootD"] for name in ("job", "gateway, with TLS")])
     job_ratio, gateway_ratio = map(max, zip(*ratios, strict=True))
     print(f"largest time over XRootD's: {gateway_ratio:.2f} through the gateway, {job_ratio:.2f} in a job")

@@ -111,8 +111,8 @@ class FakeInput:
         self.session.before_read(offset)
         return [CONTENT[offset : offset + length]]
 
-    def read_ranges(self, ranges):
-        return [self.pread_chunks(*each)[0] for each in ranges]
+    def read_range_chunks(self, ranges):
+        return [self.pread_chunks(*each) for each in ranges]
 
     def close(self):
         pass

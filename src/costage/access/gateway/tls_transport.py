@@ -18,6 +18,7 @@ from collections.abc import Callable, Generator, Iterable
 from OpenSSL import SSL
 
 from costage.model.striping.tags import Buffer
+from costage.protocol.block.frames import cork_socket
 
 HANDSHAKE_TIMEOUT = 60.0
 """Also covers the first bytes of the first request."""
@@ -46,8 +47,9 @@ class TlsTransport(asyncio.Transport):
         self._loop = asyncio.get_running_loop()
         self._socket = connection
         self._on_rejection, self.peer_host = on_rejection, ""
+        self._is_tcp = connection.family != socket.AF_UNIX
         with contextlib.suppress(OSError):
-            self.peer_host = connection.getpeername()[0] if connection.family != socket.AF_UNIX else ""
+            self.peer_host = connection.getpeername()[0] if self._is_tcp else ""
         self._tls = SSL.Connection(context, connection)
         self._tls.set_accept_state()
         self._protocol = protocol
@@ -189,9 +191,10 @@ class TlsTransport(asyncio.Transport):
     def _send_buffers(self) -> bool:
         """Return False if the socket is full. OpenSSL remembers how much of the first buffer it has sent."""
         try:
-            while self._unsent:
-                self._tls.send(self._unsent[0])
-                self._unsent.popleft()
+            with cork_socket(self._socket, self._is_tcp and len(self._unsent[0]) > _MAX_RECORD_SIZE):
+                while self._unsent:
+                    self._tls.send(self._unsent[0])
+                    self._unsent.popleft()
         except SSL.WantWriteError:
             return False
         except SSL.Error:

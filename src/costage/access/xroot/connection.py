@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import logging
 import socket
 import time
@@ -285,19 +286,22 @@ class XrootConnection(asyncio.Protocol):
                 self._transport.close()  # The client's next login has the renewed token.
 
     async def _send_replies(self, call: _Call, files: OpenFiles, caller: Caller) -> None:
+        """Each part is encrypted and sent while a thread reads the next."""
+        loop, reply = asyncio.get_running_loop(), None
         with contextlib.closing(parts := files.iterate_replies(call.request)):
-            while True:
+            while reply is None or reply.status is Status.PARTIAL:
                 if not self._can_send.is_set():
                     call.waiting_since = None
                     await self._can_send.wait()
                     call.waiting_since = time.monotonic()
                 self._check_presence()
                 with caller.measure_wait() if call.read_path else contextlib.nullcontext():
-                    self._send_reply(call, reply := await asyncio.to_thread(next, parts))
-                if reply.status is not Status.PARTIAL:
-                    return
-                call.waiting_since = time.monotonic()
-                del reply
+                    next_reply = loop.run_in_executor(None, contextvars.copy_context().run, parts.__next__)
+                    if reply is not None:
+                        self._send_reply(call, reply)
+                        reply, call.waiting_since = None, time.monotonic()
+                    reply = await next_reply
+        self._send_reply(call, reply)
 
 
 def _estimate_memory_size(request: requests.Request) -> int:

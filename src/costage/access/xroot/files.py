@@ -22,13 +22,15 @@ from costage.model import errors
 from costage.model.checksums import get_algorithm, parse_algorithm
 from costage.model.paths import is_output_path
 from costage.model.striping.geometry import BLOCK_SIZE
+from costage.model.striping.tags import Buffer
 from costage.protocol.api.upload_api import CheckOutputName
 from costage.protocol.api.user_api import MAX_LISTING_ENTRY_COUNT, Entry
 
 MAX_FILE_COUNT = 16384
 MAX_OUTPUT_COUNT = 256
-_READ_BATCH_SIZE = 2 * BLOCK_SIZE
+_READ_BATCH_SIZE = 4 * BLOCK_SIZE
 _VECTOR_BATCH_SIZE = 8 * BLOCK_SIZE
+"""Each covers two parts of a reply: one is sent while the next is read."""
 _CONFIGURATION = {
     "chksum": "0:adler32",
     "readv_ior_max": str(requests.MAX_ELEMENT_LENGTH),
@@ -237,12 +239,16 @@ class OpenFiles:
         (file := self._get_output(handle)).seek(offset)
         return file.read(length)
 
+    def _read_ranges(self, handle: int, ranges: list[tuple[int, int]]) -> list[list[Buffer]]:
+        file = self._inputs.get(handle)
+        return file.read_range_chunks(ranges) if file else [[self._read_output(handle, *each)] for each in ranges]
+
     def _read_range(self, handle: int, offset: int, length: int) -> Iterator[Reply]:
         file, end = self._inputs.get(handle), min(offset + length, self._get_size(handle))
         with count_download():
             while offset < end:
                 size = end - offset
-                if size > (batch_size := get_batch_size(_READ_BATCH_SIZE)):
+                if size > (batch_size := get_batch_size(_READ_BATCH_SIZE) // 2):
                     size = batch_size - offset % min(batch_size, BLOCK_SIZE)
                 chunks = file.pread_chunks(offset, size) if file else [self._read_output(handle, offset, size)]
                 offset += size
@@ -260,12 +266,11 @@ class OpenFiles:
         remaining_count = len(elements)
         with count_download():
             for handle, group in groups:
-                for batch in _split_elements(group, get_batch_size(_VECTOR_BATCH_SIZE)):
+                for batch in _split_elements(group, get_batch_size(_VECTOR_BATCH_SIZE) // 2):
                     ranges = [(offset, length) for _, length, offset in batch]
-                    file = self._inputs.get(handle)
-                    parts = file.read_ranges(ranges) if file else [self._read_output(handle, *each) for each in ranges]
-                    headers = itertools.starmap(VECTOR_ELEMENT.pack, batch)
-                    chunks = list(itertools.chain.from_iterable(zip(headers, parts, strict=True)))
+                    chunks: list[Buffer] = []
+                    for element, part in zip(batch, self._read_ranges(handle, ranges), strict=True):
+                        chunks += VECTOR_ELEMENT.pack(*element), *part
                     remaining_count -= len(batch)
                     yield Reply(chunks, Status.PARTIAL if remaining_count else Status.OK)
 

@@ -160,6 +160,10 @@ class InputFile(io.BufferedIOBase):
 
     def read_ranges(self, ranges: Iterable[Range]) -> list[bytes]:
         """Return the bytes of each `(offset, length)`, in order. Ranges may be unsorted, overlapping or empty."""
+        return list(map(b"".join, self.read_range_chunks(ranges)))
+
+    def read_range_chunks(self, ranges: Iterable[Range]) -> list[list[Buffer]]:
+        """Like `read_ranges`, but without the copy that joins the chunks of each range."""
         call, size = self.start_call(), self.size
         clipped_ranges = [
             (offset, length)
@@ -171,7 +175,7 @@ class InputFile(io.BufferedIOBase):
         for fragments in iterate_batches(clipped_ranges, self._file.source.block_size):
             for (_, _, index), chunk in zip(fragments, self._read_batch(call, fragments), strict=True):
                 pieces[index].append(chunk)
-        return list(map(b"".join, pieces))
+        return pieces
 
     def attach_sink(self, sink: BlockSink) -> None:
         """Offer the blocks of read-ahead to the cache of `sink`. All handles of the file that do so share them."""
