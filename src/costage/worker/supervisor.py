@@ -61,7 +61,7 @@ class WorkerSupervisor:
         self._directory = directory
         self._launch = launch
         self._thread_counts = thread_counts
-        self._tokens = TaskTokens(directory)
+        self._tokens = TaskTokens(directory, thread_counts)
         self._logs = LogSender(link, directory.get_task_path)
         self._mount_incident_path = directory.path / "mount_incidents"
         self._servers: dict[int, list[FileServer]] = {}

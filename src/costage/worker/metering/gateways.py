@@ -145,7 +145,7 @@ class GatewayMonitor:
         deadline = time.monotonic() + _OUTAGE_TIMEOUT
         while True:
             try:
-                token, sent_at = self._directory.token_path.read_text() + token_suffix, time.monotonic()
+                token, sent_at = self._directory.token + token_suffix, time.monotonic()
                 failure = self._client.call(gateway.address, GetLastFailure(), token=token, timeout=_OUTAGE_TIMEOUT)
                 self._record_reply(gateway)
                 # The reply's delay makes the failure seem later than it was.

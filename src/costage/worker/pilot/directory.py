@@ -30,6 +30,7 @@ class PilotDirectory:
                 f"cannot use the scratch directory {parent} on {os.uname().nodename}: {error.strerror}"
             ) from None
         self._is_remote = ticket.is_remote
+        self.token = ""
         self.token_path = self.path / "token"
         self.gateway_names: tuple[str, ...] = ()
         """The gateways that the job has used."""
@@ -63,7 +64,8 @@ class PilotDirectory:
         if frame.settings:
             self.gateway_names = frame.settings.gateway_names
             if frame.settings.token:
-                _replace_file(self.token_path, frame.settings.token.encode())
+                self.token = frame.settings.token
+                _replace_file(self.token_path, self.token.encode())
         if frame.locations:
             _replace_file(self._locations_path, frame.locations)
         if (files := frame.client_files) and files != self._client_files:
