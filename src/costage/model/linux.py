@@ -15,6 +15,7 @@ _SYNC_FILE_RANGE_WRITE = 2
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 _FALLOC_FL_KEEP_SIZE = 1
 _MADV_POPULATE_READ, _MADV_POPULATE_WRITE = 22, 23
+_TMPFS_MAGIC = 0x01021994
 _AT_FDCWD = -100
 _AT_STATX_DONT_SYNC = 0x4000
 _STATX_BASIC_STATS = 0x7FF
@@ -72,6 +73,12 @@ def get_cached_file_identity(path: str) -> tuple[int, int]:
 def get_cached_mode_and_size(path: str) -> tuple[int, int]:
     mode, _, size, _, _ = _get_cached_status(path)
     return mode, size
+
+
+def is_on_tmpfs(path: os.PathLike[str]) -> bool:
+    buffer = ctypes.create_string_buffer(256)  # Holds a `struct statfs`, which begins with `f_type`.
+    call_libc("statfs", os.fsencode(path), buffer)
+    return ctypes.c_long.from_buffer(buffer).value == _TMPFS_MAGIC
 
 
 def allocate_range(descriptor: int, offset: int, length: int) -> None:

@@ -1,9 +1,13 @@
 """The copy of the submit directory: what it holds, what matches `--output` in it, and when it is removed."""
 
 import asyncio
+import mmap
+import os
 import stat
 import subprocess
 import sys
+import tempfile
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -121,6 +125,20 @@ def test_next_task_gets_the_snapshot_again_without_a_copy_of_unchanged_files(tmp
     assert describe_tree(directory.path) == describe_tree(source) == expected_tree
     assert (directory.path / "kept").stat().st_ctime_ns == kept_status.st_ctime_ns
     assert find_outputs(directory.path, ["*"], directory.is_unchanged, may_be_empty=True) == []
+
+
+def test_update_through_a_mapping_counts_on_tmpfs(tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (source / "counts").write_bytes(b"0")
+    os.utime(source / "counts", (0, 0))
+    snapshot = snapshots.SnapshotBuilder(str(source), [], []).build_snapshot()
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as root:
+        directory = PrivateDirectory(Path(root, "work"), snapshot, str(source))
+        with open(directory.path / "counts", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[0] += 1
+        assert directory.list_changes().written_names == ["counts"]
+        directory.restore_snapshot()
+        assert (directory.path / "counts").read_bytes() == b"0"
 
 
 def test_linked_input_that_matches_the_output_glob_is_copied_or_reported(run_task):

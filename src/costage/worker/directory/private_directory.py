@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from costage.client.snapshots import DirectorySnapshot, SnapshotEntry
+from costage.model.linux import is_on_tmpfs
 from costage.model.paths import STATE_PREFIX
 from costage.worker.directory.neighbors import MAX_DEPTH, list_neighbor_links
 from costage.worker.directory_trees import remove_tree
@@ -90,6 +91,7 @@ class PrivateDirectory:
                 if is_directory and not Path(name).is_relative_to(target):
                     self._directory_links[name] = target
         self.path.mkdir(parents=True)
+        self._is_on_tmpfs = is_on_tmpfs(self.path)
         self._root_version = _get_version(status := self.path.lstat())
         self.started_at = status.st_ctime_ns
         self._create_entries(self.entries)
@@ -133,9 +135,11 @@ class PrivateDirectory:
     def _matches_version(self, name: str, status: os.stat_result) -> bool:
         if _get_version(status) != self._versions.get(name):
             return False
-        # A write within the timestamp resolution of the original's last one may change no time.
-        is_recent = stat.S_ISREG(status.st_mode) and status.st_ctime_ns - status.st_mtime_ns < _TIMESTAMP_RESOLUTION
-        return not is_recent or (self.path / name).read_bytes() == self.entries[name].data
+        # A write may change no time: within the timestamp resolution of the last one, or through a mapping on tmpfs.
+        may_hide_write = self._is_on_tmpfs or status.st_ctime_ns - status.st_mtime_ns < _TIMESTAMP_RESOLUTION
+        if stat.S_ISREG(status.st_mode) and may_hide_write:
+            return (self.path / name).read_bytes() == self.entries[name].data
+        return True
 
     def _walk_entries(self, mirrors: list[str]) -> Iterator[tuple[str, os.stat_result]]:
         """Yield each directory before its entries. The caller may remove it. No link is followed."""
