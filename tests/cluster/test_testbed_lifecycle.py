@@ -8,6 +8,7 @@ import pytest
 
 import costage
 from costage.model.errors import CostageError, PathNotFoundError
+from costage.store.disk_marker import read_marker
 from costage.testbed import Testbed, wait_until
 from costage.testbed.cleanup import is_alive
 
@@ -74,6 +75,7 @@ def test_down_ends_every_process_and_up_keeps_the_data(directory, topology_path,
     assert client.poll() is not None
     assert not any(map(is_alive, processes))
     assert "no testbed is running" in run_costage(directory, "status").stderr
+    assert [path for path in directory.glob("data/**/") if read_marker(path)] == []
 
     assert "unshaped" in run_checked("up", "--unshaped").stderr
     assert run_checked(*cat_arguments).stdout == "archived"

@@ -40,3 +40,9 @@ def read_marker(directory: Path) -> str | None:
 def remove_marker(directory: Path) -> None:
     with contextlib.suppress(FileNotFoundError, PermissionError):
         _get_marker_path(directory).unlink()
+
+
+def remove_markers(data_directory: Path) -> None:
+    """Remove every marker of a stopped service, as a reboot does."""
+    for directory in (data_directory, data_directory / "store", data_directory / "log-archive"):
+        remove_marker(directory)

@@ -24,7 +24,7 @@ from costage.model.errors import UsageError
 from costage.model.processes import list_descendants
 from costage.model.roles import get_roles
 from costage.protocol.auth import pki
-from costage.store.disk_marker import remove_marker
+from costage.store.disk_marker import remove_markers
 from costage.testbed import cleanup, clocks, linux
 from costage.testbed.configuration import (
     DirectoryLayout,
@@ -369,10 +369,8 @@ class ServiceSupervisor:
         cleanup.terminate_processes([process for process in commands if process.pid != caller_pid], timeout=3.0)
         cleanup.kill_processes(lambda: [process for process in self._list_members() if process.pid != caller_pid])
         self.reap_children()
-        for process in (*self._config.etcd, *self._config.movers):
-            remove_marker(Path(process.data_directory))
-        for agent in self._config.agents:
-            remove_marker(Path(agent.data_directory, "store"))
+        for process in self._config.list_processes():
+            remove_markers(Path(process.data_directory))
         self._hardware.release()
         cleanup.detach_mounts(self._layout.root)
 
