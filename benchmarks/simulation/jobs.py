@@ -23,6 +23,10 @@ from costage.model.tasks import decode_task_set, encode_task_set, list_unfinishe
 from costage.protocol.api.service_api import JobReport
 
 
+_MAX_PENDING_SAVE_COUNT = 4
+"""Of one worker, as in the supervisor."""
+
+
 class JobProfile(NamedTuple):
     """What a job's command does, which the broker does not know."""
 
@@ -99,7 +103,10 @@ class JobRun:
 
     def _start_tasks(self, now: float) -> None:
         plan, profile = self.plan, self.profile
-        while self._startable and len(self.running) < self._width:
+        # A worker whose saves wait starts no further task, and keeps its slot.
+        saving_count = len(self.exited) - len(self._finished) - len(self._stopped)
+        width = min(self._width, (_MAX_PENDING_SAVE_COUNT + 1) * self._width - saving_count)
+        while self._startable and len(self.running) < width:
             self._unstarted.remove(index := self._startable.pop())
             for file_id in (file_ids := self._list_file_ids(index)):
                 replica = self._state.files.get_replica(file_id, plan.remote_sources.get(file_id, plan.site))

@@ -28,18 +28,17 @@ class OutputModel:
         self.errors: dict[int, str] = {}
         """By job id, why a save was refused."""
         self._upload_ids = map(str, itertools.count())
-        self._waiting_saves: list[tuple[JobPlan, int, Callable[[], None]]] = []
+        self._waiting_saves: list[tuple[str, JobPlan, int, Callable[[], None]]] = []
         self._paths: defaultdict[int, list[str]] = defaultdict(list)
 
     def save_output(self, plan: JobPlan, size: int, on_completion: Callable[[], None]) -> None:
-        self._waiting_saves.append((plan, size, on_completion))
+        self._waiting_saves.append((next(self._upload_ids), plan, size, on_completion))
 
-    def _reserve_sites(self, plan: JobPlan, size: int) -> list[str]:
+    def _reserve_sites(self, upload_id: str, plan: JobPlan, size: int) -> list[str]:
         if not self.uses_space:
             sites = sorted({server.site for server in self._config.servers})
             return sorted(sites, key=partial(self._config.get_distance, plan.site))[:2]
         identity = Identity(self._state.jobs[plan.job_id].user, job_id=plan.job_id, attempt=plan.attempt)
-        upload_id = next(self._upload_ids)
         spec = UploadSpec(upload_id, f"/outputs/{identity.user}/output{upload_id}", size, False, plan.site)
         replicas = self._call(ReserveUpload(spec), identity).replicas
         self._call(CommitUpload(spec, "adler32:1", True, replicas), identity)
@@ -48,16 +47,20 @@ class OutputModel:
 
     def send_requests(self) -> None:
         saves, self._waiting_saves = self._waiting_saves, []
-        for plan, size, on_completion in saves:
+        for save in saves:
+            upload_id, plan, size, on_completion = save
             if self.is_save_delayed():
-                self.save_output(plan, size, on_completion)
+                self._waiting_saves.append(save)
                 continue
             try:
-                first_site, second_site = self._reserve_sites(plan, size)
+                first_site, second_site = self._reserve_sites(upload_id, plan, size)
             except QuotaExceededError as error:
                 self.errors[plan.job_id] = str(error)
                 continue
-            except (UnavailableError, UploadExpiredError):
+            except UnavailableError:
+                self._waiting_saves.append(save)
+                continue
+            except UploadExpiredError:
                 self.save_output(plan, size, on_completion)
                 continue
             self._network.writes[plan.site, first_site].append(Transfer(size, lambda: None, plan.job_id))

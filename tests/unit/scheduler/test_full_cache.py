@@ -6,6 +6,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from costage.model.identity import Identity
 from costage.model.jobs import JobKind, RevokePolicy
 from costage.model.records import Replica, ReplicaState
 from costage.mover.scheduler import DriveScheduler
@@ -311,3 +312,37 @@ def test_claimant_replaces_its_own_files_until_the_link_carries_the_other_shares
     # Each worker has files of both halves, and the link carries only nine workers.
     model.wait_for_state(model.submit("/data/a", worker_count=20, rate=50e6), "completed", timeout=120)
     assert model.summarize_tape().amplification == 1
+
+
+def test_save_between_two_full_sites_evicts_only_files_of_the_last_job(create_model):
+    model = create_model({"a": 75, "b": 37, "small": 1}, sites=TWO_CACHE_SITES, recall_window=86400)
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    model.run_job("/data/b", kind=JobKind.STAGE, site="west")
+    blocker_ids = [
+        model.submit("/data/small", site=site, worker_count=1, runtime=100, user=site) for site in ("east", "west")
+    ]
+    model.wait_for_state(blocker_ids[1], "running")
+    first_id, saved_times = model.submit("/data/a", worker_count=20), []
+    model.call(SetJobPriority(str(first_id), 1), Identity("admin", is_admin=True))
+    model.submit("/data/b", site="west", worker_count=10)
+    model.advance(2)
+    model.outputs.save_output(model.state.job_plans[blocker_ids[0]], 3 * 10**8, lambda: saved_times.append(model.now))
+    model.advance_until(lambda: saved_times, timeout=30)
+    assert model.state.recall_deferrals.keys().isdisjoint(model.state.jobs[first_id].file_ids)
+    model.wait_for_state(first_id, "completed")
+
+
+def test_space_that_is_freed_for_a_save_stays_free_until_its_next_request(create_model):
+    model = create_model({"old": 75, "new": 75, "small": 1}, sites=TWO_CACHE_SITES, recall_window=1)
+    model.run_job("/data/old", kind=JobKind.STAGE)
+    job_id, saved_times = model.submit("/data/small", worker_count=1, runtime=100), []
+    model.wait_for_state(job_id, "running")
+    model.advance(2)
+    model.outputs.save_output(model.state.job_plans[job_id], 5 * 10**8, lambda: saved_times.append(model.now))
+    model.step()
+    model.outputs.is_save_delayed = lambda: True
+    model.submit("/data/new/000*", kind=JobKind.STAGE)
+    model.advance(5)
+    model.outputs.is_save_delayed = lambda: False
+    model.step()
+    assert model.core.context.space.output_sizes["east"] == 5 * 10**8

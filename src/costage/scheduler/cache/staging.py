@@ -12,10 +12,11 @@ from msgspec.structs import replace
 from costage.broker.context import BrokerContext, SpaceRequest
 from costage.model.paths import is_output_path
 from costage.model.placement import is_scattered
-from costage.model.records import FileInfo, Recall, RecallCause, RecallDeferral, Replica, ReplicaState
+from costage.model.records import FileInfo, Recall, RecallCause, RecallDeferral, Replica, ReplicaState, Upload
 from costage.model.striping.geometry import Layout
-from costage.scheduler.cache.eviction import RECALLABLE, REDELIVERABLE, UNNEEDED, UNPINNED, UNRETAINED, Allowance
+from costage.scheduler.cache.eviction import RECALLABLE, REDELIVERABLE, UNNEEDED, UNPINNED, UNRETAINED, Allowance, Tier
 from costage.scheduler.cache.replica_index import ReplicaColumns
+from costage.scheduler.cache.save_reservations import SaveReservations
 from costage.scheduler.cache.space import CacheSpace, Contents
 
 _REBUILD_CHECK_INTERVAL = 2.0
@@ -38,7 +39,10 @@ class OutputShortage(NamedTuple):
     start_time: float
     end_time: float
     demand: Counter[str]
-    """That of the smallest, by server."""
+    """That of `file`, by server."""
+    file: Upload | Replica
+    """The smallest."""
+    layout: Layout
 
 
 def list_contents(files: list[FileInfo]) -> Contents:
@@ -56,12 +60,13 @@ class Stager:
         self.full_sites: set[str] = set()
         """Where an output or a promised replica has found no space, even by eviction."""
         self._shortages: dict[str, OutputShortage] = {}
+        self._reservations = SaveReservations(context, _SHORTAGE_LIFETIME)
         self._repair_times: dict[str, float] = {}
         """By site, when the repair of an output last found no space."""
         self.copy_replicas: Callable[[float, str, list[int], Allowance], None] = lambda *arguments: None
         """Requests replicas of a site's files at other sites that have spare space."""
-        self._overflows: dict[tuple[str, Allowance], tuple[float, list[int]]] = {}
-        """By full site and allowance, when retained files were last on their way to another site, and the latest."""
+        self._overflows: dict[tuple[str, bool], tuple[float, list[int]]] = {}
+        """By site and `for_output`, when retained files were last on their way to another site, and the latest."""
         self._pending_sizes: Counter[str] = Counter()
         self._demands: dict[str, tuple[list[Layout], Counter[str]]] = {}
         self._remaining_count = _MAX_REPLICAS_PER_TICK
@@ -93,13 +98,13 @@ class Stager:
                 layouts,
                 self._space.compute_demand(site, list_contents(files)) if files else Counter(),
             )
-        return self._demands[site][1].copy()
+        return self._demands[site][1] + self._reservations.compute_demand(site)
 
     def count_pending_replicas(self) -> int:
         return sum(map(len, self._pending.values()))
 
     def get_pending_size(self, site: str) -> int:
-        return self._pending_sizes[site]
+        return self._pending_sizes[site] + self._reservations.sum_sizes(site)
 
     def request_replicas(
         self, now: float, site: str, files: Iterable[FileInfo], allowance: Allowance = UNRETAINED
@@ -167,6 +172,7 @@ class Stager:
             return
         for layout, positions in self._space.assign_layouts(site, list_contents(files)):
             free_sizes = Counter(context.space.get_free_sizes(layout))
+            free_sizes.subtract(self._reservations.compute_demand(site))
             for file in map(files.__getitem__, positions.tolist()):
                 if context.state.files.get_replica(file.file_id, site):
                     continue  # The deletion of an earlier generation is not yet confirmed.
@@ -283,39 +289,56 @@ class Stager:
 
     def get_overdue_demand(self, now: float, site: str, timeout: float) -> Counter[str]:
         """Return the space for which an output has waited for `timeout`."""
-        start_time, end_time, demand = self._shortages.get(site, (now, now, Counter[str]()))
-        is_overdue = start_time + timeout < end_time > now - _SHORTAGE_LIFETIME
-        return demand if is_overdue else Counter()
+        if (each := self._shortages.get(site)) and each.start_time + timeout < each.end_time > now - _SHORTAGE_LIFETIME:
+            return each.demand
+        return Counter()
 
     def may_outputs_wait(self, now: float, site: str, timeout: float) -> bool:
         """Return whether only saves wait for space, and for less than `timeout`."""
         has_repair = now < self._repair_times.get(site, -math.inf) + _SHORTAGE_LIFETIME
         return not (has_repair or self.get_overdue_demand(now, site, timeout))
 
-    def _must_evict_needed_files(self, now: float, site: str, shortage: OutputShortage) -> bool:
-        """Copy the files that keep an output from `site` to other sites, and return whether that has stalled."""
-        if now > shortage.end_time + _SHORTAGE_LIFETIME:
-            return False
-        file_ids = self._space.select_victims(now, site, shortage.demand, UNPINNED) or []
-        moved_at = self._move_retained_files(now, site, file_ids, UNNEEDED)
-        return now > max(moved_at, shortage.start_time) + _SHORTAGE_LIFETIME
+    def _must_evict_needed_files(self, now: float, shortage: OutputShortage) -> bool:
+        """Move the files that keep an output from its site to other sites, and return whether that has stalled."""
+        site = shortage.layout.site
+        file_ids = np.array(self._space.select_victims(now, site, shortage.demand, UNPINNED) or [], np.int64)
+        if len(file_ids) and isinstance(shortage.file, Upload):
+            self._reservations.reserve_space(now, shortage.layout, shortage.file)
+        # While its source stays, a copy is surplus too, and the next copy would evict it.
+        is_cheap = self.order.classify_replicas(now, file_ids, site) <= Tier.QUEUED_SURPLUS
+        self._evict_replicas(now, site, file_ids[is_cheap].tolist())
+        file_ids = file_ids[~is_cheap]
+        moves, urgencies = [(file_ids, UNNEEDED)], self.order.get_urgencies(file_ids)
+        # Before a job loses a file here, that file takes the space of a later job at another site.
+        moves += [(file_ids[urgencies == each], UNPINNED._replace(urgency=each)) for each in set(urgencies.tolist())]
+        for moved_ids, allowance in moves:
+            moved_at = self._move_retained_files(now, site, moved_ids.tolist(), allowance, for_output=True)
+            if now <= max(moved_at, shortage.start_time) + _SHORTAGE_LIFETIME:
+                return False
+        return True
 
     def _evict_for_outputs(self, now: float) -> None:
         """Make space for each request in one of its layouts. Retained files go only where no layout has other data."""
         context, served_ids = self._context, set[int]()
         all_requests, context.space_requests = context.space_requests, {}
+        requested_ids = {each.file.content_id for requests in all_requests.values() for each in requests}
+        self._reservations.renew_reservations(now, requested_ids)
         if not all_requests:
             return
         steps = [(Allowance(0, self._space.order.short_deferral), False), (UNNEEDED, False), (REDELIVERABLE, False)]
         # A save waits for a job's end, or a copy to another site, before it costs a queued job a recall.
         stalled_sites = [
-            site for site, each in self._shortages.items() if self._must_evict_needed_files(now, site, each)
+            site
+            for site, each in self._shortages.items()
+            if each.file.content_id in requested_ids and self._must_evict_needed_files(now, each)
         ]
         steps += [(UNPINNED, False)] * bool(stalled_sites)
         for allowance, is_urgent in steps + [(UNPINNED, True)] * (now >= self._next_urgent_eviction_time):
             for layout_id, requests in all_requests.items():
                 layout = context.state.layouts.get(layout_id)
                 requests = [each for each in requests if each.file.content_id not in served_ids]
+                if allowance is UNPINNED and not is_urgent and not (layout and layout.site in stalled_sites):
+                    continue
                 if is_urgent and not (
                     layout and self.get_overdue_demand(now, layout.site, context.config.server_lost_timeout)
                 ):
@@ -338,7 +361,7 @@ class Stager:
     ) -> list[int]:
         """Return the content ids that have space now. If not all fit, the smallest go first."""
         files = sorted((request.file for request in requests), key=lambda file: file.size)
-        shortage = self._shortages.pop(layout.site, None)
+        shortage, smallest = self._shortages.pop(layout.site, None), files[0]
         while files:
             demand = self._context.space.compute_demand(layout, files)
             victims = self._space.select_victims(now, layout.site, demand, allowance, is_urgent=is_urgent)
@@ -348,7 +371,10 @@ class Stager:
             del files[len(files) // 2 :]
         if not files:
             start_time = shortage.start_time if shortage and now < shortage.end_time + _SHORTAGE_LIFETIME else now
-            self._shortages[layout.site] = OutputShortage(start_time, now, Counter(demand))
+            self._shortages[layout.site] = OutputShortage(start_time, now, Counter(demand), smallest, layout)
+        for file in files:
+            if isinstance(file, Upload):
+                self._reservations.reserve_space(now, layout, file)
         return [file.content_id for file in files]
 
     def _end_deferrals(self, now: float) -> None:
@@ -372,7 +398,7 @@ class Stager:
             # At a large site, the candidates of one pass may cover only a part of the shortage.
             select_victims = partial(self._space.select_victims, now, site, demand, allows_shortfall=True)
             if not demand:
-                self._overflows.pop((site, UNRETAINED), None)
+                self._overflows.pop((site, False), None)
             elif victims := select_victims(allowance) or select_victims(UNRETAINED):
                 self._evict_batch(now, site, victims)
             else:
@@ -386,7 +412,9 @@ class Stager:
                 self._next_rebuild_check_time = now
                 return
 
-    def _move_retained_files(self, now: float, site: str, file_ids: list[int], allowance: Allowance) -> float:
+    def _move_retained_files(
+        self, now: float, site: str, file_ids: list[int], allowance: Allowance, *, for_output: bool = False
+    ) -> float:
         """Copy last replicas to other sites, which makes them surplus. Return when a copy was last under way."""
         index = self._index
 
@@ -394,11 +422,11 @@ class Stager:
             ids = np.array(file_ids, np.int64)
             return bool(((index.get_filling(ids) | index.pending[ids]) & index.get_live_mask()).any())
 
-        moved_at, moving_ids = self._overflows.get((site, allowance), (now, []))
+        moved_at, moving_ids = self._overflows.get((site, for_output), (now, []))
         if not has_transfer(moving_ids):
             self.copy_replicas(now, site, moving_ids := file_ids, allowance)
         moved_at = now if has_transfer(moving_ids) else moved_at
-        self._overflows[site, allowance] = moved_at, moving_ids
+        self._overflows[site, for_output] = moved_at, moving_ids
         return moved_at
 
     def handle_tick(self, now: float, *, is_idle: bool) -> None:
