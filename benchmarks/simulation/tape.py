@@ -109,7 +109,8 @@ class MoverModel:
                 del self._sends[file.file_id]
                 self.has_news = True
                 stopped_servers = self.list_stopped_servers(layout.site).intersection(layout.servers)
-                event: messages.Event = messages.SendSucceeded(file, bool(stopped_servers))
+                is_unprotected = layout.count_worst_loss(stopped_servers) >= max(layout.parity_count, 1)
+                event: messages.Event = messages.SendSucceeded(file, is_unprotected)
                 if not layout.is_readable(file.content_id, file.size, stopped_servers):
                     event = messages.SendFailed(file, False)
                 self._execute_commands(self._now, self.scheduler.handle_event(self._now, event))

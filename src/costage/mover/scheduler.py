@@ -172,6 +172,11 @@ class DriveScheduler:
             kept_file_ids=tuple(self._ledger[content_id].file.file_id for content_id in self._kept_files),
             write_results=tuple(self._writes.results.values()),
             written_path=write.file.path if write and write.sources else "",
+            unprotected_file_ids=tuple(
+                self._ledger[content_id].file.file_id
+                for content_id, spool_file in (self._spool | self._kept_files).items()
+                if spool_file.may_lack_pieces
+            ),
         )
 
     def handle_orders(self, now: float, report: MoverReport, reply: MoverOrders) -> list[Command]:

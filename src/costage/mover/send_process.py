@@ -108,14 +108,15 @@ class SendService:
         self._channel.send_message(send_channel.SendEnded(send_id, text, isinstance(error, SpoolDamagedError)))
 
     async def _write_replica(self, send_id: int, send: _Send) -> None:
-        """Raise an error unless every server has its piece."""
+        """Raise an error unless the written pieces survive the loss of one more server."""
         file, site, servers = send.file, send.destination.site, send.cluster_map.servers
         send.reader = SpoolReader(file, get_spool_paths(self._spool_directory, file.content_id))
         pacer = self._send_rates.pacers[site]
         pacer.server_rates = {name: server.rate for name, server in servers.items()}
+        layout = send.cluster_map.layouts[send.destination.layout_id]
         writer = ReplicaWriter(
             self._pool,
-            send.cluster_map.layouts[send.destination.layout_id],
+            layout,
             {name: server for name, server in servers.items() if server.state is ServerState.UP},
             PieceKey(file.content_id, send.destination.generation),
             file.size,
@@ -129,8 +130,9 @@ class SendService:
             await writer.seal(self._stragglers)
         send.is_sealed = True
         self._channel.send_message(send_channel.SendSealed(send_id))
-        for error in (await writer.wait_until_finished()).values():
-            raise error
+        errors = await writer.wait_until_finished()
+        if errors and layout.count_worst_loss(errors.keys()) >= layout.parity_count:
+            raise next(iter(errors.values()))
 
 
 async def _run_service(config_path: Path, name: str) -> None:

@@ -346,3 +346,22 @@ def test_space_that_is_freed_for_a_save_stays_free_until_its_next_request(create
     model.outputs.is_save_delayed = lambda: False
     model.step()
     assert model.core.context.space.output_sizes["east"] == 5 * 10**8
+
+
+def test_file_that_was_written_without_spare_parity_survives_a_failed_disk_in_its_spool(create_model):
+    tape = Tape(drives=1, spool_capacity=3 * 10**9)
+    model = create_model({"a": 6, "b": 70, "c": 70}, sites=ONE_CACHE_SITES, tape=tape, recall_window=86400)
+    east = model.sites["east"]
+    east.stopped_servers = {"server-east-0"}
+    job_id = model.submit("/data/a", runtime=100)
+    model.wait_for_state(job_id, "running")
+    for digits in ("01234", "56789"):
+        model.submit(f"/data/[bc]/*[{digits}]", worker_count=20)
+    model.advance(40)
+    assert model.summarize_tape().distinct_size > 1.5 * tape.spool_capacity
+    # The model has no pieces, so the test marks what a further failed disk would damage.
+    file_ids = model.state.jobs[job_id].file_ids
+    for file_id in file_ids:
+        model.core.context.set_replica_state(model.state.files.get_replica(file_id, "east"), ReplicaState.DAMAGED)
+    model.advance_until(lambda: model.core.scheduler.index.sealed[list(file_ids)].all())
+    assert model.summarize_tape().amplification == 1

@@ -104,6 +104,8 @@ class MoverReport(ChangeRequest[MoverOrders], frozen=True):
     written_path: str = ""
     """The file that the drive is uploading."""
     is_disk_slow: bool = False
+    unprotected_file_ids: tuple[int, ...] = ()
+    """Spool files whose replicas may have no spare parity, so that one more failed disk would lose them."""
 
     def list_subjects(self) -> list[str]:
         return [f"mover {self.mover}"]

@@ -103,8 +103,9 @@ class RecallDispatcher:
         # An eviction turns a kept file into an order without a destination, and those must leave room for a read.
         passing_size = sum(order.file.size for order in reply.orders if order.destination)
         margin = max(max((queue.max_file_size for queue in tape.list_queues()), default=0) - passing_size, 0)
-        kept_ids = self._spool_copies.select_files(
-            report.mover, margin + sum(order.file.size for order in reply.orders)
+        ordered_sizes = {order.file.file_id: order.file.size for order in reply.orders}
+        kept_ids, tape.unprotected_sizes[report.mover] = self._spool_copies.select_files(
+            report.mover, ordered_sizes, margin
         )
         return replace(reply, unsealed_file_ids=unsealed_ids, kept_file_ids=kept_ids)
 

@@ -116,6 +116,7 @@ class TapePrefetcher:
         if tape.queue_depth or max(tape.stall_times.values(), default=0) > timeout:
             return 0
         capacity = min((mover.spool_capacity for mover in config.movers), default=0)
+        capacity -= max(tape.unprotected_sizes.values(), default=0)
         return min(_BUFFER_TIME * config.tape.drive_rate, max(capacity - max_size, 0))
 
     def _get_buffered_sizes(self, mover: str) -> dict[int, int]:

@@ -95,6 +95,8 @@ class TapeQueue:
         """By mover, the cartridge that it reads after all others, and since when. No other mover takes its recalls."""
         self.deferred_ids: dict[str, set[int]] = {}
         """By mover, the files that the tape service does not deliver at present."""
+        self.unprotected_sizes: dict[str, int] = {}
+        """By mover, the spool space of delivered files whose replicas have no spare parity."""
         self.queue_depth = 0
         """The file count that a mover must have on order, so that an external tape system can sort the requests."""
 

@@ -1,4 +1,4 @@
-"""Chooses the delivered files that stay in the movers' spools, so that their last replicas may be evicted.
+"""Chooses the delivered files that stay in the movers' spools, so that their last replicas may be evicted or lost.
 
 A mover deletes a delivered file only after a reply that omits it. So the files of its latest report are in its spool
 until this class omits them, or a fault takes them.
@@ -13,6 +13,8 @@ from costage.scheduler.cache.replica_index import ReplicaColumns
 
 MAX_KEPT_FILE_COUNT = 1000
 """Of each mover. Its reports and their replies list them."""
+_MAX_UNPROTECTED_FRACTION = 0.5
+"""Until their repair, files whose replicas have no spare parity may keep this part of a spool from the drive."""
 
 
 class SpoolCopies:
@@ -22,6 +24,7 @@ class SpoolCopies:
         self._context, self._index, self._order = context, index, order
         self._file_ids: dict[str, list[int]] = {}
         self._capacities: dict[str, int] = {}
+        self._unprotected_ids: dict[str, tuple[int, ...]] = {}
         index.spool_movers.clear()
 
     def _set_files(self, mover: str, file_ids: list[int]) -> None:
@@ -35,23 +38,39 @@ class SpoolCopies:
         file_ids = [*report.kept_file_ids, *(result.file_id for result in report.results if not result.error)]
         self._index.extend_columns(max(file_ids, default=0))
         self._set_files(report.mover, list(dict.fromkeys(file_ids)))
+        self._unprotected_ids[report.mover] = report.unprotected_file_ids
         # The error may be that of a full disk.
         self._capacities[report.mover] = 0 if report.drive_error else report.spool_capacity or 0
 
-    def select_files(self, mover: str, ordered_size: int) -> frozenset[int]:
-        """Release the files that no waiting job needs, and those whose space the mover's orders need."""
+    def select_files(self, mover: str, ordered_sizes: dict[int, int], margin: int) -> tuple[frozenset[int], int]:
+        """Release the files that no job needs, and those whose space the mover's orders and `margin` need.
+
+        Return the kept files, and the size of those that stay although orders need their space.
+        """
         index, file_ids = self._index, np.array(self._file_ids.get(mover, ()), np.int64)
         if not len(file_ids):
-            return frozenset()
-        urgencies = self._order.get_last_urgencies(file_ids)
+            return frozenset(), 0
+        urgencies, is_pinned = self._order.get_last_urgencies(file_ids), index.pinned[file_ids] > 0
         is_useful = (urgencies > 0) & (index.sealed[file_ids] > 0) & ~index.is_recalling[file_ids]
         # No job needs a file after its only one has released the pin.
-        is_useful &= (index.pinned[file_ids] == 0) | (urgencies < self._order.get_urgencies(file_ids))
+        is_useful &= ~is_pinned | (urgencies < self._order.get_urgencies(file_ids))
+        # Such a file also stays after the loss of its replica, until the mover has the order to deliver it again.
+        is_unprotected = np.isin(file_ids, self._unprotected_ids[mover]) & ~np.isin(file_ids, list(ordered_sizes))
+        is_unprotected &= (urgencies > 0) | is_pinned
         # A file that is needed soon stays in its cache anyway.
-        file_ids = file_ids[is_useful][urgencies[is_useful].argsort(kind="stable")][:MAX_KEPT_FILE_COUNT]
-        fits = index.sizes[file_ids].cumsum() <= self._capacities[mover] - ordered_size
-        self._set_files(mover, file_ids[fits].tolist())
-        return frozenset(self._file_ids[mover])
+        order = np.lexsort((urgencies, ~is_unprotected))
+        order = order[(is_useful | is_unprotected)[order]][:MAX_KEPT_FILE_COUNT]
+        file_ids, capacity = file_ids[order], self._capacities[mover]
+        total_sizes = index.sizes[file_ids].cumsum()
+        max_size = min(capacity * _MAX_UNPROTECTED_FRACTION, capacity - max([margin, *ordered_sizes.values()]))
+        is_reserved = is_unprotected[order] & (total_sizes <= max_size) & self._has_pending_repairs()
+        fits = total_sizes <= capacity - margin - sum(ordered_sizes.values())
+        self._set_files(mover, file_ids[fits | is_reserved].tolist())
+        return frozenset(self._file_ids[mover]), int(total_sizes[is_reserved].max(initial=0))
+
+    def _has_pending_repairs(self) -> bool:
+        servers, reports = self._context.servers, self._context.agent_reports.values()
+        return bool(servers.unavailable - servers.lost) or any(report.pending_repair_count for report in reports)
 
     def release_unreachable_spools(self, now: float) -> None:
         for mover in self._file_ids:
