@@ -22,7 +22,6 @@ from costage.model.state import ClusterState
 from costage.model.tasks import decode_task_set, encode_task_set, list_unfinished_tasks
 from costage.protocol.api.service_api import JobReport
 
-
 _MAX_PENDING_SAVE_COUNT = 4
 """Of one worker, as in the supervisor."""
 

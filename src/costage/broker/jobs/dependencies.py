@@ -9,7 +9,7 @@ from costage.broker.jobs.reasons import Reason, WaitCause, WaitReason
 from costage.model.errors import CostageError, JobRefusedError, UnavailableError
 from costage.model.jobs import Job, JobState, JobStatus
 from costage.model.state import Change
-from costage.store.names.archive_searches import SearchPendingError
+from costage.store.names.dataset_searches import SearchPendingError
 
 _BATCH_SIZE = 8
 """The jobs that one tick examines. Each may need the resolution of a dataset."""

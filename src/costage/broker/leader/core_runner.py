@@ -26,7 +26,7 @@ from costage.protocol.rpc.base import BrokerRequest, ChangeRequest
 from costage.protocol.rpc.conditions import REVISION_LIFETIME
 from costage.store.log.follower import StateFollower
 from costage.store.log.writer import MAX_DELTA_SIZE, LogWriter
-from costage.store.names.archive_searches import SLICE_NAME_COUNT, SearchPendingError
+from costage.store.names.dataset_searches import SLICE_NAME_COUNT, SearchPendingError
 
 TICK_INTERVAL = 0.1
 BUSY_TICK_FRACTION = 0.15
@@ -66,7 +66,7 @@ class CoreRunner:
         self, core: BrokerCore, follower: StateFollower, writer: LogWriter, get_time: Callable[[], float]
     ) -> None:
         self.core = core
-        core.context.namespace.archive_searches.max_name_count = MAX_SEARCHED_NAME_COUNT
+        core.context.namespace.dataset_searches.max_name_count = MAX_SEARCHED_NAME_COUNT
         self.follower = follower
         self.get_time = get_time
         self.wait_for_archive: Callable[[BrokerRequest[Any], Any], Awaitable[None]] = lambda *_: asyncio.sleep(0)

@@ -48,12 +48,12 @@ from costage.protocol.api.user_api import (
 )
 from costage.store.catalog.file_columns import FileColumns, build_columns
 from costage.store.catalog.index import Catalog, FinishedJob
-from costage.store.names.archive_searches import ArchiveSearches, Step
+from costage.store.names.dataset_searches import DatasetSearches, Step
 from costage.store.names.job_outputs import JobOutputs
 
 MAX_DATASET_FILE_COUNT = 1_000_000
 MAX_SCANNED_ENTRY_COUNT = 300_000
-"""Bounds the time of one dataset's resolution. Only its search of outputs blocks the broker."""
+"""Bounds the time of one dataset's resolution."""
 MAX_SEARCHED_FILE_COUNT = 4000
 """Bounds the time for which one slice of a listing with a `file_pattern` blocks an agent to about 2 ms."""
 _SLICE_ENTRY_COUNT = 272
@@ -70,7 +70,7 @@ _MAX_CHARACTER = "\U0010ffff"
 _get_path = attrgetter("path")
 
 File = FileInfo | Output
-Row = TypeVar("Row", FileInfo, Output)
+Row = TypeVar("Row", bound=File)
 _FileScan = Callable[[str, str, int], list[FileInfo]]
 
 
@@ -146,7 +146,7 @@ class Namespace:
         self._output_sizes: Counter[str] | None = None
         self._output_counts: Counter[str] = Counter()
         """Valid only together with `_output_sizes`."""
-        self.archive_searches = ArchiveSearches()
+        self.dataset_searches = DatasetSearches()
         self._job_outputs = JobOutputs(state, self.find_job, self.iterate_outputs)
         state.observers.append(self._observe_change)
 
@@ -157,6 +157,7 @@ class Namespace:
         if not isinstance(record, Output | OutputTombstone):
             return
         path = record.path
+        self.dataset_searches.handle_output_change(path)
         index = bisect.bisect_left(self._state_paths, path)
         was_in_state = self._state_paths[index : index + 1] == [path]
         if was_in_state != self._is_in_state(path):
@@ -456,13 +457,15 @@ class Namespace:
         With `may_pause`, a long search raises SearchPendingError. Only a few of these can be open at once.
         """
         files: dict[str, File] = {}
-        scanned_count = 0
-        patterns = dict.fromkeys(self._expand_names(specifications, identity))
+        patterns = tuple(dict.fromkeys(self._expand_names(specifications, identity)))
+        prefixes = [_WILDCARD.split(pattern)[0] for pattern in filter(_may_select_outputs, patterns)]
+        if prefixes:
+            self.require_segments(SegmentKind.OUTPUTS)
         # While the catalog is loading, a kept search may be outdated.
         version = object() if SegmentKind.FILES in self.get_stale_kinds() else self.catalog.segments
-        archive_patterns = tuple(itertools.filterfalse(_may_select_outputs, patterns))
-        archive_search = self.archive_searches.get_result(
-            version, archive_patterns, self._iterate_archive_steps, may_pause
+        output_prefix = posixpath.commonprefix(prefixes) if prefixes else None
+        dataset_search = self.dataset_searches.get_result(
+            version, patterns, output_prefix, self._iterate_steps, may_pause
         )
         for pattern in patterns:
             root, denial = posixpath.dirname(_WILDCARD.split(pattern + "/")[0]), None
@@ -472,17 +475,15 @@ class Namespace:
                 denial = AccessDeniedError(
                     f"{pattern}: access denied to {identity.user}: the token's scopes do not cover it"
                 )
-            has_outputs = _may_select_outputs(pattern)
             matched_paths, searched_directories = [], []
-            for file in self._match_pattern(pattern) if has_outputs else archive_search.iterate_matches(pattern):
-                scanned_count += 1
+            for file in dataset_search.iterate_matches(pattern):
                 if isinstance(file, str):
-                    if is_output_path(file) and not allow_incomplete and (not identity or identity.can_stat(file)):
+                    if not allow_incomplete:
                         searched_directories.append(file)
-                elif file and identity and (denial or is_output_path(file.path)) and not identity.can_stat(file.path):
+                elif identity and (denial or is_output_path(file.path)) and not identity.can_stat(file.path):
                     if denial and not is_output_path(file.path):
                         raise denial
-                elif file:
+                else:
                     if isinstance(file, Output) and file.is_lost:
                         raise IntegrityError(describe_lost_output(file.path))
                     if isinstance(file, Output) and not allow_incomplete:
@@ -491,7 +492,6 @@ class Namespace:
                         self._require_finished_job(file, pattern, identity)
                     files[file.path] = file
                     matched_paths.append(file.path)
-                _check_dataset_limits(pattern, len(files), scanned_count)
             for directory in searched_directories:
                 self._check_searched_directory(directory, pattern, identity)
             for search in () if allow_incomplete else list_job_searches(pattern, matched_paths):
@@ -516,7 +516,7 @@ class Namespace:
     def _check_searched_directory(self, directory: str, pattern: str, identity: Identity | None) -> None:
         """An unfinished job may yet save a match in its directory."""
         partial_result = self._job_outputs.find_partial_result(f"{directory}/*")
-        if partial_result and partial_result.job_id:
+        if partial_result and partial_result.job_id and (not identity or identity.can_stat(directory)):
             root = posixpath.dirname(_WILDCARD.split(pattern)[0])
             partial_result.check_selection(root, identity.job_id if identity else None)
 
@@ -544,14 +544,14 @@ class Namespace:
             else:
                 raise PathNotFoundError(f"{specification!r} is neither a dataset name nor an absolute path")
 
-    def _iterate_archive_steps(self, patterns: tuple[str, ...]) -> Iterator[Step]:
+    def _iterate_steps(self, patterns: tuple[str, ...]) -> Iterator[Step]:
         file_ids, scanned_count = set(), 0
         for pattern in patterns:
             yield pattern, None
             for match in self._match_pattern(pattern):
-                if file := match if isinstance(match, FileInfo) else None:
-                    file_ids.add(file.file_id)
-                yield pattern, file
+                if isinstance(match, File):
+                    file_ids.add(match.file_id)
+                yield pattern, None if isinstance(match, str) and not is_output_path(match) else match
                 _check_dataset_limits(pattern, len(file_ids), scanned_count := scanned_count + 1)
 
     def _match_pattern(self, pattern: str) -> Iterator[File | str | None]:
@@ -560,7 +560,10 @@ class Namespace:
             return iter([file])
         if _WILDCARD.search(pattern) and not self.is_directory(pattern):
             return self._iterate_glob(pattern)
-        return self._scan_range(*_get_range(pattern))
+        # An iterator of `_scan_range` does not survive a change of any output, and the search may pause.
+        return _scan_in_batches(
+            lambda start, end, limit: list(itertools.islice(self._scan_range(start, end), limit)), *_get_range(pattern)
+        )
 
     def _iterate_glob(self, pattern: str) -> Iterator[File | str | None]:
         for match in _GlobSearch(self._scan_range, pattern).iterate_matches():

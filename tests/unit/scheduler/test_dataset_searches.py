@@ -4,10 +4,10 @@ import pytest
 
 from costage.model.errors import QuotaExceededError
 from costage.model.identity import Identity
-from costage.model.records import FileInfo
+from costage.model.records import FileInfo, Output
 from costage.protocol.api.job_api import CancelJob, RetryJob
 from costage.store.names import namespace
-from costage.store.names.archive_searches import SearchPendingError
+from costage.store.names.dataset_searches import SearchPendingError
 
 GLOB = "/data/*/000[01]"
 
@@ -15,7 +15,7 @@ GLOB = "/data/*/000[01]"
 @pytest.fixture
 def model(create_model):
     model = create_model({"a": 10, "b": 10, "c": 10})
-    model.core.context.namespace.archive_searches.max_name_count = 4
+    model.core.context.namespace.dataset_searches.max_name_count = 4
     return model
 
 
@@ -71,3 +71,40 @@ def test_search_for_the_exclusions_of_a_retry_pauses(model):
     error.value.search.run_slice(None)
     model.call(request, identity)
     assert list_paths(model, job_id) == [f"/data/a/000{index}" for index in range(2, 10)]
+
+
+def add_outputs(model, *names):
+    for name in names:
+        file_id = 1000 + len(model.state.outputs)
+        model.core.context.apply(Output(f"/outputs/demo/{name}", file_id, 1, file_id, "adler32:00000001", "demo", 0.0))
+
+
+def resolve_paths(model, pattern):
+    files = model.core.context.namespace.resolve_dataset([pattern], may_pause=True)
+    return [file.path.removeprefix("/outputs/demo/") for file in files]
+
+
+@pytest.mark.parametrize("pattern", ["/outputs/demo/b", "/outputs/demo/b/*"])
+@pytest.mark.parametrize("added_name", ["a/0", "b/0"], ids=["other directory", "before the search's position"])
+def test_paused_search_of_outputs_gives_those_at_its_end(model, pattern, added_name):
+    names = [f"b/{index}" for index in range(10, 40)]
+    add_outputs(model, *names)
+    with pytest.raises(SearchPendingError) as pending:
+        resolve_paths(model, pattern)
+    add_outputs(model, added_name)
+    pending.value.search.run_slice(None)
+    if added_name.startswith("b/"):
+        names.insert(0, added_name)
+        with pytest.raises(SearchPendingError) as pending:
+            resolve_paths(model, pattern)
+        pending.value.search.run_slice(None)
+    assert resolve_paths(model, pattern) == names
+
+
+def test_search_of_outputs_that_keep_changing_finishes(model):
+    add_outputs(model, *(f"b/{index}" for index in range(10, 40)))
+    for index in range(3):
+        with pytest.raises(SearchPendingError):
+            resolve_paths(model, "/outputs/demo/b")
+        add_outputs(model, f"b/{index}")
+    assert len(resolve_paths(model, "/outputs/demo/b")) == 33
