@@ -74,7 +74,7 @@ class Scheduler:
         self._proposer = Proposer(context.config, index, self._space, self._costs)
         self._prefetcher = TapePrefetcher(context, index, tape, self._space, self.stager, self._quotas)
         self._gate = RecallGate(context, index, tape, self._quotas, self._prefetcher)
-        self._supervisor = Replanner(context, index, self._dispatcher, self._lifecycle, self._proposer)
+        self._replanner = Replanner(context, index, self._dispatcher, self._lifecycle, self._proposer)
         self.best_effort = BestEffortStager(context, index, tape, self._space, self.stager, self._quotas)
         self._pins = PinKeeper(context, index, self.cache, self.best_effort.request_spare_replicas)
         self._requests = JobRequests(context, index, self._lifecycle, self)
@@ -178,7 +178,7 @@ class Scheduler:
         )
         booker = Booker(context, index, lifecycle, self._space, self._quotas, self._costs, timeline)
         queue_order = self._complete_round.queue_order if self._complete_round else None
-        return PlanningRound(decider, booker, self._supervisor, self._feasibility, self._waiting_files, queue_order)
+        return PlanningRound(decider, booker, self._replanner, self._feasibility, self._waiting_files, queue_order)
 
     def get_total_rate(self, site: str, total_size: int, read_fraction: float | None) -> float:
         return self._feasibility.get_total_rate(site, total_size, read_fraction)
@@ -262,13 +262,13 @@ class Scheduler:
         self._quotas.refund_cancelled_recalls()
         self.best_effort.redirect_recalls(now)
         self._pins.handle_tick(now)
-        self._supervisor.overruns.account_time(now)
+        self._replanner.overruns.account_time(now)
         for site in sorted(self.stager.full_sites):
-            self._supervisor.overruns.revoke_for_space(
+            self._replanner.overruns.revoke_for_space(
                 now, site, f"it pins cache space that outputs or lost replicas need at {site}"
             )
         self.stager.full_sites.clear()
-        self._supervisor.relieve_outputs(now, self._space, self.stager)
+        self._replanner.relieve_outputs(now, self._space, self.stager)
         self._space.measure_activity(now, self._tape.list_deferred_files(), self._get_oldest_plan_time)
         self._space.begin_round()
         planning_round = self._create_round(now)

@@ -55,13 +55,13 @@ class PlanningRound:
         self,
         decider: Decider,
         booker: Booker,
-        supervisor: Replanner,
+        replanner: Replanner,
         feasibility: FeasibilityCheck,
         waiting_files: WaitingFiles,
         previous_order: list[int] | None,
     ) -> None:
         self._waiting_files = waiting_files
-        self.decider, self._booker, self._supervisor, self._feasibility = decider, booker, supervisor, feasibility
+        self.decider, self._booker, self._replanner, self._feasibility = decider, booker, replanner, feasibility
         self._context, self._index, self._space = decider.context, decider.index, decider.space
         self._lifecycle, self._table, self.timeline = booker.lifecycle, decider.table, decider.timeline
         self._shifter = ReaderShifter(decider.pool, booker)
@@ -143,9 +143,9 @@ class PlanningRound:
             if booking := bookings.get(job_id):
                 with self._isolate_job(job_id):
                     self._shifter.relieve_booking(booking)
-                    self._supervisor.supervise_booking(self._booker, booking)
+                    self._replanner.supervise_booking(self._booker, booking)
                 yield _estimate_work(booking.job) / 4
-        self._supervisor.relieve_links(self.timeline)
+        self._replanner.relieve_links(self.timeline)
         job_ids = yield from self._order_queue()
         refreshed_ids = set(
             heapq.nsmallest(_REFRESH_JOB_COUNT, job_ids, key=lambda job_id: plan_times.get(job_id, -job_id))
@@ -305,7 +305,7 @@ class PlanningRound:
                 or self.timeline.now > self._context.started_at + SILENCE_TIMEOUT / 2
             )
             if self.timeline.now > booking.plan.start_deadline and is_informed:
-                self._supervisor.enforce_deadline(booker, booking, decision)
+                self._replanner.enforce_deadline(booker, booking, decision)
                 if job.job_id not in self._table.bookings:
                     return
         if booking and booking.started_at is None and decision.action is Action.START:
@@ -356,7 +356,7 @@ class PlanningRound:
         if is_next and decision.demand and proposal.site not in self._protected_sites:
             self._protect_start(decision, booking)
         elif booking and is_next and booking.booked_start <= timeline.now:
-            self._supervisor.overruns.revoke_for_start(timeline, job, decision.demand)
+            self._replanner.overruns.revoke_for_start(timeline, job, decision.demand)
 
     def _add_prefetch_request(self, proposal: Proposal, is_needed: Booleans, end_time: float | None) -> None:
         job, site, capacities = proposal.job, proposal.site, self.timeline.capacities
@@ -376,7 +376,7 @@ class PlanningRound:
         if booking:
             booking.booked_start = start
         if decision.ready_at <= timeline.now and start <= timeline.now + get_stop_time(self._context.config):
-            self._supervisor.overruns.revoke_for_start(timeline, job, decision.demand)
+            self._replanner.overruns.revoke_for_start(timeline, job, decision.demand)
 
     def _find_forced_plan(self, plan: Proposal) -> Proposal | None:
         """Return a plan that fits once all other cached files are evicted. Outputs may leave too little for `plan`."""
@@ -397,7 +397,7 @@ class PlanningRound:
         # A drained server that was switched off stays marked as draining.
         changing_names = (context.servers.unavailable | context.servers.draining) - context.servers.lost
         for site, use in plan.uses.items():
-            self._supervisor.overruns.revoke_for_space(
+            self._replanner.overruns.revoke_for_space(
                 now, site, f"job {job.job_id} needs {format_size(use.size)} of cache at {site}"
             )
         is_stable = not changing_names and plan.uses.keys() <= set(space.list_writable_sites(now))
