@@ -7,6 +7,7 @@ TIMING_MODULES = {
     "tests/cluster/test_output_policies.py",
     "tests/cluster/test_python_client.py",
     "tests/cluster/test_rate_replacement.py",
+    "tests/cluster/test_read_leases.py",
     "tests/cluster/test_starved_tasks.py",
     "tests/cluster/test_testbed_shaping.py",
     "tests/cluster/test_unreserved_reads.py",

@@ -9,7 +9,6 @@ import shlex
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 import msgspec
@@ -394,7 +393,7 @@ def test_jobs_run_once_across_restarts_of_the_agent_and_slurmctld(testbed, slurm
         wait_until(lambda: "sbatch failed" in agent_log.read_text().rpartition("started attempt")[2], TIMEOUT)
         testbed.faults.kill_process("agent-east")
         testbed.faults.restart_process("agent-east")
-        time.sleep(1)
+        testbed.wait_until_ready()
     finally:
         slurm.start_controller()
     alice.wait_for_end(waiting_id, "completed")

@@ -6,6 +6,7 @@ import json
 import os
 import re
 import shlex
+import socket
 import subprocess
 import sys
 import tomllib
@@ -18,6 +19,7 @@ import urllib3
 
 import costage
 from costage.cli.main import run_command_line
+from costage.model.config import split_address
 from costage.protocol.auth.tls import create_client_context
 from costage.store.disk_marker import remove_marker
 from costage.testbed import wait_until
@@ -37,7 +39,8 @@ class Deployment:
 
     def resolve_host(self, name):
         self._hosts += [] if name in self._hosts else [name]
-        return f"127.253.{os.getpid() % 256}.{self._hosts.index(name) + 1}"
+        # The example's ports are fixed, so concurrent runs need addresses of their own.
+        return f"127.{os.getpid() // 256 % 254 + 1}.{os.getpid() % 256}.{self._hosts.index(name) + 1}"
 
     def run_admin(self, command_line):
         exit_status = run_command_line(["admin", *shlex.split(command_line), "--config", str(self.config_path)])
@@ -84,7 +87,14 @@ class Deployment:
             subprocess.run(["flock", path.parent, "true"], check=True)  # The guard of etcd writes its marker last.
             remove_marker(path.parent)
 
+    def is_listening(self, agent):
+        assert self.processes[agent["name"]].poll() is None, (self.root / f"{agent['name']}.log").read_text()
+        with socket.socket() as connection:
+            return connection.connect_ex(split_address(agent["address"])) == 0
+
     def wait_until_healthy(self):
+        # `admin status` fails, instead of printing a warning, while no agent listens.
+        wait_until(lambda: all(map(self.is_listening, self.config["agents"])), TIMEOUT)
         with contextlib.suppress(TimeoutError):
             return wait_until(lambda: "warning" not in self.run_admin("status"), TIMEOUT, 0.3)
         pytest.fail(self.run_admin("status"))

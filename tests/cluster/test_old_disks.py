@@ -1,6 +1,7 @@
 """No agent answers, and no etcd member votes, from a disk that may be old."""
 
 import os
+import subprocess
 import time
 from pathlib import Path
 
@@ -74,7 +75,8 @@ def roll_back_in_place(testbed, name):
 def faults(request, testbed, monkeypatch):
     def kill_and_roll_back(name):
         faults.kill_process(name)
-        time.sleep(0.5)
+        # The guard of etcd holds this lock until it has written its marker.
+        subprocess.run(["flock", testbed.get_process(name).data_directory, "true"], check=True, timeout=60)
         roll_back_in_place(testbed, name)
 
     faults = testbed.faults

@@ -205,6 +205,7 @@ def test_held_recall_is_shared_across_a_restart_and_outlives_a_token(testbed, ro
     assert sum_tape_reads(testbed, paths) == FILE_SIZE
 
 
+@pytest.mark.timing
 def test_starved_job_at_a_cut_off_site_gets_its_notice_and_is_requeued(testbed, background_job, tmp_path):
     paths = archive_dataset(testbed, 8)
     job_id = testbed.run_function("east", submit_paced_job, paths, tmp_path, site="remote", on_revoke="requeue")

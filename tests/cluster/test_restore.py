@@ -263,11 +263,13 @@ def test_change_of_names_waits_for_two_sites_and_survives_the_loss_of_either(tes
     wait_until(lambda: removed_id not in count_sites_by_content(testbed), timeout=60)
 
 
-def test_outputs_in_a_new_layout_come_back_without_a_server_that_left_the_configuration(testbed):
+def test_outputs_in_a_new_layout_come_back_without_a_server_that_left_the_configuration(start_testbed, topology):
     def remove_servers():
         for name in names:
             testbed.faults.remove_server(name)
 
+    # An earlier test's output may be in a copy that the archive lacks, and only a salvage would end that recovery.
+    testbed = start_testbed(topology)
     seeds = {f"layout/{index}": str(index) for index in range(6)}
     names = {testbed.faults.add_server(site) for site in ("east", "west")}
     wait_for_state(testbed, lambda state: names <= {name for each in state.layouts.values() for name in each.servers})

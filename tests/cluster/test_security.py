@@ -276,6 +276,7 @@ def test_malformed_messages_are_refused_and_harm_no_other_connection(testbed):
     assert {process.state for process in testbed.list_processes()} == {"running"}
 
 
+@pytest.mark.timing
 def test_token_expiry_during_a_recall(testbed, tmp_path):
     """A renewed token file lets the read finish, an expired one fails it, and a job outlives either."""
     lifetime = 8

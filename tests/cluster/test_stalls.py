@@ -54,15 +54,17 @@ def test_saves_recalls_and_jobs_leave_stalled_disks(testbed, tmp_path):
 
 
 def test_save_leaves_a_slow_link(testbed):
+    """East's disk may still count as slow from the previous test. The replica must then move once it recovers."""
     path = "/outputs/demo/distant"
-    # A disk counts as slow for 10 s after an earlier test's fault, and east would then be no healthy alternative.
-    wait_for_warnings(testbed)
+    # Otherwise the save may also leave the link by a connection that east forwards, and keep its replica at archive.
+    testbed.faults.partition_network("server-east-0", "server-archive-0")
     testbed.faults.degrade_link("west", "archive", rate=5e4)
     try:
         testbed.start_function("west", probes.save_output, path, 4 * SIZE).wait_for_result(90)
         wait_for_warnings(testbed, "the path from west to the servers of archive is slow")
     finally:
         testbed.faults.restore_link("west", "archive")
+        testbed.faults.heal_network()
     assert set(testbed.run_function("west", lambda: costage.Client().stat(path).sites)) == {"east", "west"}
 
 
