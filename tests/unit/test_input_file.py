@@ -321,6 +321,23 @@ def test_servers_load_for_the_next_pass_only_what_the_reader_has_left(session, r
     assert 0 < window._loaded_end <= 10 + LAYOUT.data_count
 
 
+def test_late_timer_of_the_previous_file_predicts_no_further_pass(session, reserved_process, monkeypatch):
+    monkeypatch.setattr("costage.client.read.scan._MAX_LOAD_DISTANCES", (8 * BLOCK_SIZE, 8 * BLOCK_SIZE))
+    session.store_file("/data/second", CONTENT)
+    reserved_process.file_order.add_sequence(["/data/large", "/data/second"], [])
+    reserved_process.file_order._previous_pass_count = 3
+    with open_input(session, "/data/second") as second_file, open_input(session, "/data/large") as file:
+        file.attach_sink(EvictingSink())
+        second_file.attach_sink(EvictingSink())
+        scan_sparsely(file)
+        wait_until(lambda: second_file._file in reserved_process.predicted_windows)
+        second_file.pread(0, 100_000)
+        with reserved_process.lock:
+            cursor = file._stream._latest_cursor
+            file._stream._move_windows(cursor, cursor.window.scan, cursor.target)
+            assert second_file._file not in reserved_process.predicted_windows
+
+
 def test_process_connects_to_the_whole_row_of_its_own_first_file(session, monkeypatch, tmp_path):
     session.store_file("/data/own", CONTENT[:100])
     session.files["/data/own"] = replace(session.files["/data/own"], is_reserved=True)

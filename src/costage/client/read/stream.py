@@ -277,6 +277,8 @@ class Stream:
 
     def _move_windows(self, cursor: _Cursor, scan: Scan, target: Target) -> None:
         """Between the holes of a sink, a reader with a reservation is assumed to continue at its rate."""
+        if cursor.window.successor and cursor.window.successor.claimed_at > target.time:
+            return  # The reader has left this file. A new successor would be loaded at once, and not when it is due.
         if cursor.window.sink and self._context.monitor.rate and self._handle_ids:
             unseen_span = min(int((time.monotonic() - target.time) * target.rate), target.fetch_distance)
             if unseen_span < target.fetch_distance:

@@ -111,6 +111,8 @@ class Window:
         self.successor: Window | None = None
         self.is_predicted = is_predicted
         """Whether no handle has read from it yet."""
+        self.claimed_at = -math.inf
+        """When it ceased to be predicted."""
         self.is_repetition = self.repeats_open_file = False
         """Whether it is predicted for a further pass over a task's files, and over the file that is being read."""
         self.is_announced = False
