@@ -86,6 +86,9 @@ class MockSession:
     def get_ssl_context(self):
         return tls.create_client_context(self.servers.security_directory)
 
+    def list_relay_gateways(self):
+        return ()
+
     def call(self, request, timeout):
         if not self.is_reachable:
             time.sleep(min(timeout, 0.1))
