@@ -16,6 +16,7 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from benchmarks.hosts.deployment import configure_client, create_deployment, read_hosts
 from costage.model.config import load_config
@@ -51,7 +52,8 @@ commands = click.Group(help=__doc__.replace("\n\n", "\n\n\b\n"))
 def create_run(deployment, hosts, data_directory, tape_directory, disks_per_host, **settings):
     topology = build_topology("https" in settings["interfaces"], disks_per_host, settings["file_size"])
     spool_size = 10**9 + settings["file_size"]  # The movers share their disk with other services.
-    create_deployment(deployment, topology, read_hosts(hosts), data_directory, tape_directory, 7000, spool_size)
+    topology = replace(topology, tape=replace(topology.tape, spool_capacity=spool_size))
+    create_deployment(deployment, topology, read_hosts(hosts), data_directory, tape_directory, 7000)
     config = load_config(deployment / "costage.toml")
     build_scenario(topology, config, think_time=0.4, has_one_clock=False, **settings).save(deployment)
 
