@@ -207,3 +207,11 @@ These causes are read from the jobs' statuses and the metrics.
 
 Before readers could move, 5 of 35 simulated runs had a save of over 50 s. But a simulated worker holds no slot while it saves, so the first deadlock cannot occur there. The metric `spool_bytes` showed empty spools in this run, because it
 omitted files that had never had a replica. That is fixed.
+
+## Release 0.4.0
+
+The questions, none of which one machine can answer:
+
+1. What does `xcache-stage-then-run` reach at full size, with seed 733 and the same hosts, links and faults?
+2. Does the rewritten save path lose an acknowledged output when machines, a site or all sites really lose power under load?
+3. What do the main benchmark and the width benchmark reach on the release's code, and where does the time go?
