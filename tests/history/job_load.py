@@ -37,8 +37,9 @@ class JobLoad:
         self._site = site
         self._recorder = recorder
         self._history_directory = history_directory
-        # Each task copies its submit directory, so that is not the repository.
-        self._submit_directory = tempfile.mkdtemp()
+        # Each task copies its submit directory, so that is not the repository. It must exist at every site.
+        self._submit_directory = tempfile.mkdtemp() if scenario.has_one_clock else f"{history_directory}-submit"
+        Path(self._submit_directory).mkdir(exist_ok=True)
         self._client = costage.Client()
         self._job_numbers = itertools.count()
 

@@ -27,6 +27,7 @@ from tests.history.checks.history import History, group_by
 from tests.history.client import run_client
 from tests.history.fault_schedule import DISK_ERRORS, Fault
 from tests.history.hosts.host_run import HostRun, run_admin
+from tests.history.hosts.piece_logs import record_replayed_blocks
 from tests.history.hosts.probes import record_partitions
 from tests.history.interfaces import INTERFACES
 from tests.history.patches.disk_errors import set_disk_error
@@ -120,6 +121,7 @@ def check_history(history_directory):
         path.unlink()
     history, recorder = History.load(history_directory), Recorder(history_directory, "merger")
     record_partitions(history, recorder)
+    record_replayed_blocks(history, recorder)
     if history.list_events("list_jobs"):
         observers = {event.servers[0]: event.process for event in history.list_events("observer_start")}
         scans = group_by(history.list_events("scan"), "process")

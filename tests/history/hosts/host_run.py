@@ -24,6 +24,7 @@ from costage.testbed.readiness import wait_for_cluster
 from tests.history.disk_observer import DiskObserver
 from tests.history.fault_schedule import build_schedule, run_schedule
 from tests.history.final_faults import BACKUP_NAME, create_backup
+from tests.history.hosts.piece_logs import record_logged_blocks
 from tests.history.hosts.probes import record_power_loss, run_probes
 from tests.history.interfaces import COSTAGE_COMMAND
 from tests.history.patches.disk_errors import set_disk_error
@@ -183,6 +184,8 @@ class HostRun:
         if not heartbeat_path.exists() and scenario.start < time.time() + MIN_SETUP_TIME:
             raise SystemExit(f"--start must be at least {MIN_SETUP_TIME:g} s away, to create the archive first")
         become_subreaper()  # Jobs outlive their agent, and must still be found when the site is destroyed.
+        servers = {name: scenario.processes[name] for name in self._names if name.startswith("server-")}
+        record_logged_blocks(servers, self._recorder)
         for name in self._names:
             remove_markers(self._get_directories(name)[0])
             self._start_service(name)
@@ -198,7 +201,6 @@ class HostRun:
         if "mover" in self._roles and not (self._directory / BACKUP_NAME).exists():
             arguments = scenario, self._directory, functools.partial(run_admin, self._deployment)
             threading.Thread(target=create_backup, args=arguments).start()
-        servers = {name: scenario.processes[name] for name in self._names if name.startswith("server-")}
         with DiskObserver(Recorder(self._directory, "observer"), servers) if servers else nullcontext():
             self._start_client()
             while True:
