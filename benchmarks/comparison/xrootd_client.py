@@ -51,6 +51,8 @@ class XrootdFile:
         self._offset = offset
 
     def read(self, length: int) -> bytes:
+        if self._offset >= self.size:  # An XCache whose disk has failed can report a file as too short.
+            raise OSError(f"offset {self._offset} is not below the reported size {self.size}")
         length = min(length, self.size - self._offset)
         if not self._replies or self._replies[0][:2] != (self._offset, length):
             self._replies.clear()
