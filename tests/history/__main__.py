@@ -9,7 +9,7 @@ from costage.model.units import parse_size
 from tests.history.checks.history import History
 from tests.history.fault_schedule import ADMIN_OPERATIONS, SLOW_VARIANTS, VARIANTS, build_schedule
 from tests.history.final_faults import FINAL_FAULTS
-from tests.history.interfaces import INTERFACES
+from tests.history.interfaces import ALL_INTERFACES, INTERFACES
 from tests.history.report import print_report
 from tests.history.scenario import DEFAULT_FILE_SIZE
 from tests.history.testbed_run import run_on_testbed
@@ -30,7 +30,8 @@ def main():
     parser.add_argument("--admin-operations", nargs="*", choices=ADMIN_OPERATIONS, default=[], help="during the load")
     parser.add_argument("--disks-per-host", type=int, default=1, help="from 3, stripes have two parity blocks")
     parser.add_argument("--file-size", type=parse_size, default=DEFAULT_FILE_SIZE, help="of the largest archive file")
-    parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=list(INTERFACES))
+    parser.add_argument("--interfaces", nargs="+", choices=ALL_INTERFACES, default=list(INTERFACES))
+    parser.add_argument("--archive-outputs", action="store_true", help="also move outputs to tape")
     parser.add_argument(
         "--low-thresholds",
         action="store_true",
@@ -54,6 +55,7 @@ def main():
         disks_per_host=options.disks_per_host,
         has_hard_disks=options.slow_parts,
         file_size=options.file_size,
+        archives_outputs=options.archive_outputs,
         seed=options.seed,
         duration=options.duration,
         interfaces=sorted({"python", *options.interfaces}),

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 from tests.history.file_load import COPY_INTERFACES, DIRECTORY_INTERFACES, FileLoad
-from tests.history.interfaces import INTERFACES
+from tests.history.interfaces import ALL_INTERFACES
 from tests.history.job_load import JobLoad
 from tests.history.record import Recorder
 from tests.history.scenario import COLD_DATASET_INTERVAL, OUTPUT_DIRECTORY, Scenario
@@ -44,9 +44,10 @@ def generate_load(scenario, site, files, jobs):
     if set(DIRECTORY_INTERFACES) & set(scenario.interfaces):
         steps.append(files.read_directory)
     steps += [files.read_sparse_ranges, files.reuse_missing_name, jobs.run_digest_job, files.write_batch]
-    names = [name for name in scenario.interfaces if hasattr(INTERFACES[name], "write_with_timeout")]
+    names = [name for name in scenario.interfaces if hasattr(ALL_INTERFACES[name], "write_with_timeout")]
     steps += [functools.partial(files.write_with_timeout, name) for name in names]
-    repeat_steps(scenario, site, files, [*steps, files.append_line])
+    steps += [files.append_line, *[files.archive_output] * scenario.archives_outputs]
+    repeat_steps(scenario, site, files, steps)
 
 
 def reuse_names(scenario, site, files, jobs):
@@ -68,13 +69,15 @@ def audit_jobs(scenario, site, files, jobs):
 
 def audit_files(scenario, site, files, jobs):
     with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
-        interfaces = itertools.cycle(name for name in scenario.interfaces if name != "command")
+        interfaces = itertools.cycle(name for name in scenario.interfaces if name not in ("command", "xroot"))
         list(executor.map(files.read_file, files.list_outputs(OUTPUT_DIRECTORY), interfaces))
 
 
 def audit_archive(scenario, site, files, jobs):
     for path in scenario.list_files(scenario.get_cold_dataset(scenario.end - COLD_DATASET_INTERVAL)):
         files.read_file(path)
+    with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
+        list(executor.map(files.read_file, files.list_archived_paths()))
 
 
 PHASES = {
@@ -104,7 +107,7 @@ def run_client(phase, history_directory):
         for child_phase in ["reuse_names", *["bulk_files"] * scenario.has_bulk_files] if phase == "load" else ():
             command = sys.executable, "-m", "tests.history.client", child_phase, history_directory
             stack.enter_context(subprocess.Popen(command))
-        interfaces = {name: INTERFACES[name](allow_incomplete=True) for name in names}
+        interfaces = {name: ALL_INTERFACES[name](allow_incomplete=True) for name in names}
         files = FileLoad(scenario, site, recorder, interfaces)
         jobs = JobLoad(scenario, site, recorder, history_directory)
         PHASES[phase](scenario, site, files, jobs)

@@ -12,8 +12,16 @@ import costage
 from costage.client.write.batches import upload_small_files
 from costage.client.write.output import upload_file
 from tests.history.content import BLOCK_SIZE, HEADER_SIZE, compute_digest, generate_content, get_size
-from tests.history.interfaces import INTERFACES, AbortedWriteError
-from tests.history.scenario import APPEND_DIRECTORY, BULK_INTERVAL, EDGE_SIZES, LARGE_DATASET, OUTPUT_DIRECTORY
+from tests.history.interfaces import ALL_INTERFACES, AbortedWriteError
+from tests.history.record import load_events
+from tests.history.scenario import (
+    APPEND_DIRECTORY,
+    ARCHIVED_DIRECTORY,
+    BULK_INTERVAL,
+    EDGE_SIZES,
+    LARGE_DATASET,
+    OUTPUT_DIRECTORY,
+)
 
 SHARED_DIRECTORY = f"{OUTPUT_DIRECTORY}/shared"
 SHARED_PATHS = [f"{SHARED_DIRECTORY}/output{index}" for index in range(8)]
@@ -23,6 +31,7 @@ MAX_KEPT_SIZE = 30e6
 EXCLUSIVE_INTERVAL = 5.0
 BATCH_INTERVAL = 4.0
 BATCH_COUNT = 4
+ARCHIVE_INTERVAL = 15.0
 COPY_INTERVAL = 2.0
 APPEND_INTERVAL = 30.0
 MAX_REUSED_COUNT = 60
@@ -32,7 +41,9 @@ DIRECTORY_READ_INTERVAL = 5.0
 DIRECTORY_INTERFACES = ("command", "fsspec", "mount")
 COPY_INTERFACES = (*DIRECTORY_INTERFACES, "https")
 FILE_INTERFACES = ("python", "fsspec", "mount", "https")
-INTERFACE_WEIGHTS = {"python": 6, "fsspec": 3, "mount": 3, "https": 3, "command": 1}
+INTERFACE_WEIGHTS = {"python": 6, "fsspec": 3, "mount": 3, "https": 3, "command": 1, "xroot": 3}
+INCOMPLETE_INTERFACES = INTERFACE_WEIGHTS.keys() - {"xroot"}
+"""They can read incomplete outputs."""
 
 
 def choose_ranges(generator, size):
@@ -60,8 +71,9 @@ class FileLoad:
         self._version_numbers = itertools.count()
         self._kept_paths = deque()
         self._reused_paths = deque()
+        self._archived_paths = []
         self._site_index = list(scenario.slots).index(site)
-        self._get_default_interface = functools.cache(lambda name: INTERFACES[name]())
+        self._get_default_interface = functools.cache(lambda name: ALL_INTERFACES[name]())
 
     def _choose_interface(self, generator, candidates=INTERFACE_WEIGHTS):
         names = [name for name in self._interfaces if name in candidates]
@@ -194,7 +206,7 @@ class FileLoad:
             interface = self._choose_interface(generator, FILE_INTERFACES)
             path = self._rename_output(copy_path, version, interface, is_partial=is_partial)
             self._stat_output(path, self._choose_interface(generator))
-            self.read_file(path, self._choose_interface(generator))
+            self.read_file(path, self._choose_interface(generator, INCOMPLETE_INTERFACES))
             self._remove_output(path, self._choose_interface(generator))
 
     def read_archive(self, generator):
@@ -208,7 +220,7 @@ class FileLoad:
     def read_sparse_ranges(self, generator):
         ranges = [(index * BLOCK_SIZE + generator.randrange(BLOCK_SIZE), 5000) for index in (10, 2, 1, 0)]
         (path,) = self._scenario.list_files(LARGE_DATASET)
-        self._read_ranges(path, ranges, self._choose_interface(generator, FILE_INTERFACES))
+        self._read_ranges(path, ranges, self._choose_interface(generator, (*FILE_INTERFACES, "xroot")))
 
     def read_bulk_file(self, generator):
         """Read a file that is still on tape, or one whose recall window is about to end."""
@@ -287,8 +299,29 @@ class FileLoad:
         self._kept_paths.append(path)
         while len(self._kept_paths) > MAX_KEPT_COUNT or sum(map(get_size, self._kept_paths)) > MAX_KEPT_SIZE:
             path = self._kept_paths.popleft()
-            self.read_file(path, self._choose_interface(generator))
+            self.read_file(path, self._choose_interface(generator, INCOMPLETE_INTERFACES))
             self._remove_output(path, self._choose_interface(generator))
+
+    def archive_output(self, generator):
+        """Move a new output to tape. Then read it, and an earlier one that the caches may have evicted."""
+        time.sleep(ARCHIVE_INTERVAL)
+        name = self._create_version(generator)
+        # The content of an archive file follows from its path.
+        path, destination = f"{OUTPUT_DIRECTORY}/archived/{name}", f"{ARCHIVED_DIRECTORY}/{name}"
+        if not self._write_output(path, destination, self._choose_interface(generator)):
+            return
+        with self._recorder.record_operation("archive", path=path, destination=destination) as result:
+            if (status := self._client.archive(path, destination).wait()).state != "completed":
+                result.update(error="ArchivingError", message=status.reason)
+        self._stat_output(path, self._choose_interface(generator))
+        if result.error is None:
+            self._archived_paths.append(destination)
+            for path in (destination, generator.choice(self._archived_paths)):
+                self.read_file(path, self._choose_interface(generator))
+
+    def list_archived_paths(self):
+        events = load_events(self._recorder.directory, "client") if self._scenario.archives_outputs else []
+        return [event.destination for event in events if event.kind == "archive" and event.has_succeeded]
 
     def change_shared_output(self, generator):
         path, version = generator.choice(SHARED_PATHS), self._create_version(generator)
@@ -306,7 +339,7 @@ class FileLoad:
         path = generator.choice(SHARED_PATHS)
         action = generator.choices(["read", "stat", "list"], [3, 1, 1])[0]
         if action == "read":
-            self.read_file(path, self._choose_interface(generator))
+            self.read_file(path, self._choose_interface(generator, INCOMPLETE_INTERFACES))
         elif action == "list":
             self.list_outputs(SHARED_DIRECTORY, self._choose_interface(generator))
         else:

@@ -11,7 +11,7 @@ import sys
 import tempfile
 import time
 import tomllib
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -71,6 +71,11 @@ def wait_for_agent():
     while True:
         with suppress(costage.UnavailableError):
             return costage.Client().get_identity()
+
+
+def get_gateway_address():
+    config = tomllib.loads(Path(os.environ["COSTAGE_CONFIG"]).read_text())
+    return next(each["address"] for each in config["gateways"] if each["site"] == os.environ["COSTAGE_SITE"])
 
 
 def describe_entry(size="*", checksum="*", is_complete=None, **_):
@@ -265,9 +270,7 @@ class MountInterface(FileInterface):
 class HttpsInterface:
     def __init__(self, allow_incomplete=False):
         config = tomllib.loads(Path(os.environ["COSTAGE_CONFIG"]).read_text())
-        self._address = next(each for each in config["gateways"] if each["site"] == os.environ["COSTAGE_SITE"])[
-            "address"
-        ]
+        self._address = get_gateway_address()
         self._context = ssl.create_default_context(cafile=Path(config["security_directory"], "ca.pem"))
         self._headers = {"Authorization": f"Bearer {Path(os.environ['BEARER_TOKEN_FILE']).read_text()}"}
         if allow_incomplete:
@@ -335,6 +338,62 @@ class HttpsInterface:
         return {path: describe_entry(size) for path, size in sizes.items() if path.rstrip("/") != directory}
 
 
+class XrootInterface:
+    """XRootD's own client, through the gateway. It cannot read incomplete outputs."""
+
+    def __init__(self, allow_incomplete=False):
+        # By default, the client waits for 120 s after a refused connection.
+        os.environ.update(XRD_CONNECTIONWINDOW="2", XRD_CONNECTIONRETRY="1000", XRD_TIMEOUTRESOLUTION="1")
+        os.environ.update(XRD_STREAMERRORWINDOW="0")
+        from XRootD import client
+
+        self._client, self._url = client, f"root://{get_gateway_address()}"
+
+    @staticmethod
+    def _check_reply(reply):
+        status, result = reply
+        if status.ok:
+            return result
+        error_class = {3011: FileNotFoundError, 3018: FileExistsError}.get(status.errno, GatewayError)
+        raise error_class(f"{status.errno if status.errno >= 3000 else 'connection'} {status.message}")
+
+    @contextmanager
+    def _open_file(self, path, flag):
+        file = self._client.File()
+        self._check_reply(file.open(f"{self._url}/{path}", getattr(self._client.flags.OpenFlags, flag)))
+        yield file
+        self._check_reply(file.close())
+
+    def read_file(self, path):
+        with self._open_file(path, "READ") as file:
+            return self._check_reply(file.read())
+
+    def read_ranges(self, path, ranges):
+        """The protocol refuses a vector element that exceeds 2 MiB - 16 bytes or the end of the file."""
+        with self._open_file(path, "READ") as file:
+            size = self._check_reply(file.stat()).size
+            if all(length < 2**21 - 16 and offset + length <= size for offset, length in ranges):
+                return [chunk.buffer for chunk in self._check_reply(file.vector_read(ranges))]
+            return [self._check_reply(file.read(offset, length)) for offset, length in ranges]
+
+    def write_file(self, path, data, is_exclusive=False):
+        with self._open_file(path, "NEW" if is_exclusive else "DELETE") as file:
+            middle = len(data) // 2
+            for offset, part in ((middle, data[middle:]), (0, data[:middle])):
+                if part:
+                    self._check_reply(file.write(part, offset))
+
+    def remove_file(self, path):
+        self._check_reply(self._client.FileSystem(self._url).rm(path))
+
+    def stat_file(self, path):
+        return describe_entry(self._check_reply(self._client.FileSystem(self._url).stat(path)).size)
+
+    def list_files(self, directory):
+        reply = self._client.FileSystem(self._url).dirlist(directory, self._client.flags.DirListFlags.STAT)
+        return {f"{directory}/{each.name}": describe_entry(each.statinfo.size) for each in self._check_reply(reply)}
+
+
 INTERFACES = {
     "python": PythonInterface,
     "command": CommandInterface,
@@ -342,3 +401,5 @@ INTERFACES = {
     "mount": MountInterface,
     "https": HttpsInterface,
 }
+
+ALL_INTERFACES = INTERFACES | {"xroot": XrootInterface}

@@ -19,6 +19,7 @@ STATUS_FIELDS = ("id", "name", "state", "reason_code", "reason", "site", "attemp
 POLL_INTERVAL = 1.0
 WORKER_RATE = 2e6
 MAX_RETRY_COUNT = 2
+WORKER_INTERFACES = ("python", "fsspec", "mount")
 
 
 def describe_status(status):
@@ -90,7 +91,7 @@ class JobLoad:
             return
         worker_count = generator.randint(1, min(3, len(self._scenario.list_files(dataset))))
         options = self._build_options(site, 1000 if variant == "oversized" else worker_count, duration)
-        interface = generator.choice([name for name in self._scenario.interfaces if name not in ("command", "https")])
+        interface = generator.choice([name for name in self._scenario.interfaces if name in WORKER_INTERFACES])
         # A worker on the mount can record only a notice that comes as a signal.
         options["on_revoke"] = generator.choices(["stop", "requeue", "continue"], [4, 1, interface != "mount"])[0]
         behavior = {"dataset": dataset, "duration": duration, "rate": WORKER_RATE, "interface": interface}

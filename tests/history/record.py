@@ -29,6 +29,7 @@ class Recorder:
 
     def __init__(self, directory, role, site=None):
         self.process = f"{role}-{site or 'all'}-{os.urandom(4).hex()}"
+        self.directory = directory
         self._site = site
         self._ids = itertools.count()
         self._descriptor = os.open(Path(directory, f"{self.process}.jsonl"), os.O_WRONLY | os.O_CREAT | os.O_APPEND)

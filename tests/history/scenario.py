@@ -10,6 +10,7 @@ from tests.history.content import BLOCK_SIZE
 USER = "demo"
 OUTPUT_DIRECTORY = f"/outputs/{USER}"
 APPEND_DIRECTORY = f"{OUTPUT_DIRECTORY}/appends"
+ARCHIVED_DIRECTORY = f"/data/{USER}"
 EDGE_SIZES = (0, 1, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 1, 2 * BLOCK_SIZE + 4)
 EDGE_DATASET = "/data/edges"
 HOT_DATASETS = ("/data/hot0", "/data/hot1")
@@ -57,6 +58,8 @@ class Scenario:
     """Whether all sites run on one machine."""
     file_size: int = DEFAULT_FILE_SIZE
     """Of the largest file. Above `MIN_BULK_FILE_SIZE`, the load also recalls and saves such files throughout."""
+    archives_outputs: bool = False
+    """Whether the load moves outputs to tape."""
     delay: float = 0.0
     """The seconds by which late faults have postponed the end of the load."""
     has_pending_faults: bool = False

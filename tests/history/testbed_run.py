@@ -292,7 +292,8 @@ def run_on_testbed(
     history_directory.mkdir(parents=True)
     configure_environment(history_directory, patch_names)
     file_size = settings.get("file_size", DEFAULT_FILE_SIZE)
-    topology = build_topology("https" in settings["interfaces"], disks_per_host, file_size, has_hard_disks)
+    has_gateways = bool({"https", "xroot"} & {*settings["interfaces"]})
+    topology = build_topology(has_gateways, disks_per_host, file_size, has_hard_disks)
     with Testbed.start(directory / "testbed", topology) as testbed:
         # The testbed removes the mounts below its directory that killed clients and jobs leave.
         (testbed.directory / "tmp").mkdir()

@@ -89,7 +89,7 @@ def _find_commit_time(history, time):
 
 
 def _is_copy_reachable(history, read, time):
-    clients = [history.get_agent(read.site)] + [f"gateway-{read.site}"] * (read.interface == "https")
+    clients = [history.get_agent(read.site)] + [f"gateway-{read.site}"] * (read.interface in ("https", "xroot"))
     faults = _list_outages(history, time, time)
     unreachable = set()
     for fault, client in itertools.product(faults, clients):

@@ -10,12 +10,7 @@ from fnmatch import fnmatchcase
 
 from tests.history.checks.disks import list_complete_sites
 from tests.history.checks.history import CLOCK_TOLERANCE, Violation, group_by
-from tests.history.content import (
-    HEADER_SIZE,
-    compute_expected_digest,
-    compute_expected_metadata,
-    get_size,
-)
+from tests.history.content import HEADER_SIZE, compute_expected_digest, compute_expected_metadata, get_size
 from tests.history.fault_schedule import DISK_LOSS_KINDS
 from tests.history.record import Event
 from tests.history.scenario import APPEND_DIRECTORY, DIGESTS_PREFIX, OUTPUT_DIRECTORY
@@ -41,7 +36,7 @@ def _list_moves_aside(history):
 
 def list_changes(history):
     """Return the writes and removals of each path. The state `completed` acknowledges the matches of `--output`."""
-    changes = history.list_events("write", "remove", "rename") + _list_moves_aside(history)
+    changes = history.list_events("write", "remove", "rename", "archive") + _list_moves_aside(history)
     changes = [each for each in changes if each.error not in ("PathExistsError", "FileNotFoundError")]
     changes += [Event(each, path=each.old_path, version=None) for each in changes if each.kind == "rename"]
     for outputs in group_by(history.list_events("job_output"), "path").values():
@@ -223,6 +218,7 @@ def check_final_disks(history):
         for listing in [each for each in listings if each.end <= audit.start][-1:]:
             writes = history.list_events("write", "job_output", "abort", "rename") + _list_moves_aside(history)
             listed_versions = set()
+            archived = {each.destination for each in history.list_events("archive")}
             for write in writes:
                 metadata, is_complete = listing.entries.get(write.path, (None, None))
                 if _matches_change(Event(metadata=metadata, is_complete=is_complete), write):
@@ -233,6 +229,6 @@ def check_final_disks(history):
                 if write.version in listed_versions:
                     if len(sites := list_complete_sites(write.version, blocks)) < 2:
                         yield Violation("not_rebuilt", f"after recovery, only {sites} have an intact copy", write)
-                elif blocks and not _may_be_leased(history, write, audit.start):
+                elif blocks and write.version not in archived and not _may_be_leased(history, write, audit.start):
                     servers = sorted({block.server for block in blocks})
                     yield Violation("not_collected", f"{servers} still store a version without a name", write)
