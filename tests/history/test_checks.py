@@ -387,20 +387,22 @@ def test_swap_on_a_server_with_one_intact_block_permits_no_recall(history):
     "fields",
     [
         {"error": "AuthenticationError", "message": "the job is cancelled"},
-        {"error": "PermissionError", "interface": "mount"},
+        {"error": "PermissionError", "message": "", "interface": "mount"},
     ],
 )
 @pytest.mark.parametrize(
     ("job", "cancel_time", "state", "is_violation"),
     [(1, 11, "cancelled", False), (2, 11, "cancelled", True), (1, 13, "cancelled", True), (1, 11, "completed", True)],
 )
-def test_read_may_be_refused_only_after_its_jobs_cancellation(history, job, cancel_time, state, is_violation, fields):
+def test_request_is_refused_only_after_its_jobs_cancellation(history, job, cancel_time, state, is_violation, fields):
     history.add_worker([10, 11])
     history.add_event("cancel", cancel_time, cancel_time + 0.1, job=job)
     history.add_submission(1)
     history.add_status(14, state, started_at=10)
     history.add_event("read", 11, 12, process="worker", path=PATH, **fields)
-    assert ("failed_read" in history.find_rules()) == is_violation
+    history.add_event("write", 11, 12, process="worker", path=OUTPUT, version="a-1000", **fields)
+    rules = {"failed_read", "unexpected_write_error"}
+    assert history.find_rules() & rules == (rules if is_violation else set())
 
 
 @pytest.mark.parametrize(
@@ -680,3 +682,29 @@ def test_only_a_revoked_task_runs_again_in_a_later_attempt(history, task_index, 
     notices = [{"kind": "task_revoked", "task_index": task_index}]
     history.add_status(20, "completed", started_at=13, attempt=attempt, notices=notices)
     assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(("seen_at", "expected_rules"), [(2, {"delayed_read"}), (12, set())])
+def test_copy_counts_as_recorded_only_if_it_was_seen_before_the_outage(history, seen_at, expected_rules):
+    history.add_copy(PATH, "west", 1)
+    history.events[-1]["end"] = seen_at
+    history.add_fault("pause", 10, 70, "server-east-0")
+    history.add_event("read", 11, 70, path=PATH, digests=[compute_expected_digest(PATH)])
+    assert history.find_rules() == expected_rules
+
+
+@pytest.mark.parametrize(("fault_start", "end", "is_violation"), [(10, 45, False), (10, 30, True), (60, 45, True)])
+def test_release_fails_its_reservation_only_after_a_long_outage(history, fault_start, end, is_violation):
+    history.add_submission(1)
+    history.add_fault("pause", fault_start, fault_start + 35, "agent-east")
+    history.add_event("release", 11, end, job=1)
+    history.add_status(50, "failed", reason="the agent of east is unreachable, and may know of a failed read")
+    assert ("unexplained_failure" in history.find_rules()) == is_violation
+
+
+@pytest.mark.parametrize(("reason_code", "is_violation"), [("restored", False), ("code", True)])
+def test_reservation_that_a_replay_fails_is_refused(history, reason_code, is_violation):
+    history.add_event("reserve", 1, 29, name="a", error="JobRefusedError", message="job 1 has failed")
+    add_control_loss(history, 20, 28)
+    history.add_status(30, "failed", reason_code=reason_code)
+    assert ("unexpected_reserve_error" in history.find_rules()) == is_violation

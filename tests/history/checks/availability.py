@@ -39,12 +39,16 @@ def _follows_restore(history, read):
     return is_refused and history.is_ended_by_restore(read)
 
 
+def follows_token_end(history, event):
+    return _follows_cancellation(history, event) or _follows_restore(history, event)
+
+
 def check_read_errors(history):
     changes = list_changes(history)
     for read in history.list_events("read"):
         if read.error is None or (read.error == "ReservationRevokedError" and read.process in history.workers):
             continue
-        if _follows_cancellation(history, read) or _follows_restore(history, read):
+        if follows_token_end(history, read):
             continue
         # Commands, the mount and HTTPS have no exception classes.
         error = read.error if read.interface in ("python", "fsspec") or read.error == "FileNotFoundError" else None
@@ -110,8 +114,8 @@ def _is_copy_reachable(history, read, time):
     damaged = {name for fault in history.list_faults(-math.inf, time, DISK_LOSS_KINDS) for name in fault.targets}
     impaired_sites = {name.split("-")[1] for name in unreachable | damaged if name.startswith("server-")}
     for name in names:
-        blocks = history.disks.list_blocks(name, time, time)
-        sites = list_complete_sites(name, [b for b in blocks if b.start <= known_time and b.server not in unreachable])
+        blocks = [block for block in history.disks.list_blocks(name, time, time) if block.seen_at <= known_time]
+        sites = list_complete_sites(name, [block for block in blocks if block.server not in unreachable])
         # A last block that is too short for a label can be on any server of the site.
         if any(is_fully_labelled(name) or site not in impaired_sites for site in sites):
             return True

@@ -17,6 +17,8 @@ class StoredBlock:
     indexes: frozenset
     start: float
     end: float = math.inf
+    seen_at: float = math.inf
+    """When the observer read it. `start` is earlier by up to two scans."""
 
 
 def list_complete_sites(name, blocks):
@@ -50,7 +52,7 @@ class Disks:
                 for key, indexes in event.blocks:
                     if first_keys.setdefault(event.file, key) != key:
                         continue  # The fault `swap` moved this block into a piece of another file.
-                    block = StoredBlock(event.server, event.site, frozenset(indexes), event.start)
+                    block = StoredBlock(event.server, event.site, frozenset(indexes), event.start, seen_at=event.end)
                     self._blocks[key].append(block)
                     current[event.server].setdefault(event.file, []).append(block)
             for block in ended:

@@ -86,9 +86,21 @@ def check_start_deadlines(history):
                 break
 
 
+def _has_release_timed_out(history, job_id):
+    """Only the agent of a reservation's site may know of a failed read, so a release without it fails the job."""
+    return any(
+        release.job == job_id
+        and release.end - release.start >= history.scenario.server_lost_timeout
+        and history.list_failures(release.start, release.end)
+        for release in history.list_events("release")
+    )
+
+
 def _is_failure_explained(history, submission, status, workers):
     if status.reason_code == "restored":
         return history.is_restored_status(status)
+    if "may know of a failed read" in status.reason and _has_release_timed_out(history, status.id):
+        return True
     if submission.dataset == CORRUPT_DATASET or (submission.behavior or {}).get("should_crash"):
         return True
     if (submission.behavior or {}).get("should_fail_once") and status.reason.endswith("exit status 7"):

@@ -2,6 +2,7 @@
 
 import math
 
+from tests.history.checks.availability import follows_token_end
 from tests.history.checks.history import RECOVERY_TIME, Violation
 from tests.history.scenario import CORRUPT_DATASET
 
@@ -21,8 +22,11 @@ def _is_error_expected(history, event):
         return any(name.startswith("agent-") for fault in faults for name in fault.targets)
     if event.error == "OutcomeUnknownError":
         return bool(history.list_replays(event.start, event.end))
-    if event.error == "AbandonedWriteError":
+    if event.error == "AbandonedWriteError" or (event.kind == "write" and follows_token_end(history, event)):
         return True
+    if (event.kind, event.error) == ("reserve", "JobRefusedError") and event.dataset != CORRUPT_DATASET:
+        statuses = [status for each in history.job_statuses.values() for status in each if status.name == event.name]
+        return any(map(history.is_restored_status, statuses))
     is_partial = event.kind == "read_incomplete" or (event.kind == "job_result" and event.state != "completed")
     if is_partial and ("[Errno 5]" if event.interface == "mount" else "incomplete") in event.message:
         return True
