@@ -3,6 +3,7 @@
 import json
 import os
 import sys
+import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -80,7 +81,7 @@ def _follow_job(job: Job, start_time: float) -> bool:
 def run_jobs(jobs: list[DemoJob], start_time: float) -> None:
     """Runs at a site."""
     client = Client()
-    with ThreadPoolExecutor() as executor:
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor() as executor:
         futures = []
         for job in jobs:
             handle = client.submit(
@@ -93,6 +94,7 @@ def run_jobs(jobs: list[DemoJob], start_time: float) -> None:
                 time="30m",
                 output="result.json",
                 output_size="1MB",
+                directory=directory,
             )
             request = f"{job.worker_count} workers at {format_rate(job.rate)}"
             size = format_size(handle.last_status.total_size)
