@@ -251,13 +251,15 @@ def test_waiting_job_has_a_reason_and_can_be_cancelled(run_costage, read_json):
     run_costage("wait second", 1)
 
 
-def test_interrupting_run_cancels_the_job(testbed, read_json, tmp_path):
+def test_interrupting_run_cancels_the_job_and_removes_its_copies(testbed, read_json, tmp_path):
+    (tmp_path / "analysis.py").touch()
     command = shlex.split("costage run /data/run1 --workers 1 --name interrupted -- sh -c 'echo started; sleep 600'")
     with testbed.start_command("east", command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
         assert process.stdout.readline() == "started\n"
         os.kill(process.pid, signal.SIGTERM)
         assert process.wait(30) == 1
     assert read_json("status interrupted")["state"] == "cancelled"
+    wait_until(lambda: os.listdir(tmp_path) == ["analysis.py"])
 
 
 def test_bash_completes_remote_paths(testbed):

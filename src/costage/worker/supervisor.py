@@ -124,7 +124,7 @@ class WorkerSupervisor:
 
     def close(self) -> None:
         """Call it just before the exit, since a save may still be running."""
-        self._runner.close()
+        self._runner.close(has_job_ended=self._link.has_job_ended)
 
     def _start_servers(self, stack: contextlib.ExitStack) -> None:
         if needs_mount(self._launch.job.command):

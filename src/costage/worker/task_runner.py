@@ -161,8 +161,8 @@ class TaskRunner:
         }
         return Task(self._job, self._workspaces, index, bool(paths), expand_command, environment, log_paths)
 
-    def close(self) -> None:
-        self._workspaces.close()
+    def close(self, *, has_job_ended: bool = False) -> None:
+        self._workspaces.close(has_job_ended=has_job_ended)
 
 
 def write_lines(path: Path, lines: list[str]) -> None:

@@ -148,8 +148,8 @@ class AttemptRun:
         if self.dispatcher.handle_grant(self._owner.get_grant()):
             self._has_work.set()
 
-    def stop_pilots(self) -> None:
-        self.dispatcher.stop_pilots()
+    def stop_pilots(self, *, has_job_ended: bool) -> None:
+        self.dispatcher.stop_pilots(has_job_ended=has_job_ended)
         self._schedule_kill()
         self._has_work.set()
 

@@ -105,7 +105,7 @@ class Dispatcher:
         self._failed_groups: set[PilotGroup | None] = set()
         self._start_failure: Interruption | None = None
         self._may_request = True
-        self._is_stopping = False
+        self._is_stopping = self._has_job_ended = False
         self._ended_usages: dict[int, WorkerUsage] = {}
         self._grant: TaskGrant | None = None
         self._ready_mask = 0
@@ -266,15 +266,16 @@ class Dispatcher:
         if not self.is_sealed:
             self._add_record(records.AttemptSealed(reason))
 
-    def stop_pilots(self) -> None:
+    def stop_pilots(self, *, has_job_ended: bool = False) -> None:
         """Have every task get SIGTERM, and SIGKILL after the grace period."""
         self._is_stopping = True
+        self._has_job_ended |= has_job_ended
         has_joined = any(pilot.instance_id for pilot in self._pilots.values())
         for rank, pilot in self._pilots.items():
             if not (pilot.instance_id or (has_joined and self.opening.has_joint_start)):
                 self._cancel_pilot(rank)
             elif not pilot.is_stopped:
-                self._add_record(records.CommandIssued(rank, api.StopPilot()))
+                self._add_record(records.CommandIssued(rank, api.StopPilot(self._has_job_ended)))
 
     def kill_pilots(self) -> None:
         self.stop_pilots()

@@ -316,7 +316,7 @@ class JobRunner:
             interruption = Interruption(JobState.FAILED, "launch_failed", str(error))
         if run:
             self._runs[job_id] = run
-            stop_task = self._tasks.create_task(self._stop_on_request(run, self._stop_delays[job_id]))
+            stop_task = self._tasks.create_task(self._stop_on_request(job_id, run, self._stop_delays[job_id]))
             await run.run_pilots()
             stop_task.cancel()
             has_seen_exit = not run.dispatcher.is_sealed
@@ -409,9 +409,10 @@ class JobRunner:
         _logger.info("started attempt %d in %s", attempt.attempt, directory.path, extra={"job_id": job.job_id})
         return True
 
-    async def _stop_on_request(self, run: AttemptRun, stop_delay: asyncio.Future[float]) -> None:
+    async def _stop_on_request(self, job_id: int, run: AttemptRun, stop_delay: asyncio.Future[float]) -> None:
         await asyncio.sleep(await asyncio.shield(stop_delay))
-        run.stop_pilots()
+        status = self.state.job_statuses.get(job_id)
+        run.stop_pilots(has_job_ended=bool(status and status.state.is_final))
 
     async def _maintain_directories(self) -> None:
         """Stop the pilots of attempts that the agent has no record of, and remove old directories."""

@@ -160,6 +160,9 @@ class DismissPilot(_Tagged, frozen=True):
 class StopPilot(_Tagged, frozen=True):
     """Send SIGTERM to the running tasks, and close."""
 
+    has_job_ended: bool = False
+    """Only a retry can start another attempt."""
+
 
 Command = AssignTask | WithdrawTask | DismissPilot | StopPilot
 

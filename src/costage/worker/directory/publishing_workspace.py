@@ -155,5 +155,5 @@ class PublishingWorkspaces(Workspaces):
         except CostageError as error:
             raise ShareError("launch_failed", f"cannot read the copy of the submit directory: {error}") from None
 
-    def close(self) -> None:
+    def close(self, *, has_job_ended: bool) -> None:
         self._pool.close()

@@ -3,7 +3,7 @@
 The copies are in the job's state directory, on the same file system, so a return only renames. That directory has:
 
 - `ledger`, which stays if the job has returned anything, because the broker may still run a task again;
-- `snapshot-*`, the submit directory at the launch of the first attempt or of a retry, until all tasks have ended;
+- `snapshot-*`, the submit directory at the launch of the first attempt or of a retry, until all tasks or the job end;
 - `links`, through which the copies of that snapshot reach large files;
 - `INDEX.ATTEMPT`, a link to a running task's copy, or the files of a run that does not count.
 """
@@ -250,7 +250,7 @@ class ReturningWorkspaces(Workspaces):
             path.unlink()
         remove_tree(self._ledger.file_links.path)
 
-    def close(self) -> None:
+    def close(self, *, has_job_ended: bool) -> None:
         if not self._snapshot:
             return
         self._pool.close()
@@ -260,8 +260,10 @@ class ReturningWorkspaces(Workspaces):
                     end.has_succeeded or state.starts[index].attempt == self._job.attempt
                     for index, end in state.ends.items()
                 )
+                # A retry that has already begun has replaced the snapshot.
+                is_abandoned = has_job_ended and self._snapshot_path.exists()
                 # If another supervisor has removed the ledger, this one has just created an empty one.
-                if ended_count == self._job.task_count or not state.starts:
+                if ended_count == self._job.task_count or is_abandoned or not state.starts:
                     self._remove_snapshots()
                     if not state.result_directory:
                         (self._path / "ledger").unlink()

@@ -68,7 +68,7 @@ class Workspaces:
     def create_workspace(self, task_index: int) -> Workspace:
         return Workspace(Path(self._job.submit_directory))
 
-    def close(self) -> None:
+    def close(self, *, has_job_ended: bool) -> None:
         pass
 
 

@@ -189,6 +189,10 @@ class AgentLink:
     def is_stopping(self) -> bool:
         return self._session.is_stopping
 
+    @property
+    def has_job_ended(self) -> bool:
+        return self._session.has_job_ended
+
     def drain_tasks(self) -> None:
         self._change_session(PilotSession.drain_tasks)
 

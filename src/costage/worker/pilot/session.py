@@ -44,7 +44,7 @@ class PilotSession:
         self._report_numbers, self._heartbeat_period = itertools.count(), 1
         self._gateway_count = self._sent_gateway_count = 0
         self._is_dismissed = self._is_draining = False
-        self.is_stopping = False
+        self.is_stopping = self.has_job_ended = False
         self.is_closed = False
 
     def build_hello(self) -> Hello:
@@ -77,6 +77,7 @@ class PilotSession:
                 case DismissPilot():
                     self._is_dismissed = True
                 case StopPilot():
+                    self.has_job_ended = command.has_job_ended
                     self.stop_tasks()
 
     def _return_tasks(self, index: int | None = None) -> None:
