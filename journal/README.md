@@ -65,21 +65,16 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [history-checker](history-checker.md) | The history checker |
 | [hot-files](hot-files.md) | One small file with hundreds of readers |
 | [htcondor](htcondor.md) | A third backend; what a real pool corrected |
+| [inline-commits](inline-commits.md) | Small outputs cost one commit, and a disk syncs once for many |
 | [interleaved-scans](interleaved-scans.md) | Several scans in one file |
 | [job-environments](job-environments.md) | Job environments |
-| [jobs-without-files](jobs-without-files.md) | `--tasks`, `costage reserve` and Dask workers as jobs |
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
+| [jobs-without-files](jobs-without-files.md) | `--tasks`, `costage reserve` and Dask workers as jobs |
 | [large-inputs](large-inputs.md) | User commands on large inputs |
-| [log-archive](log-archive.md) | Archiving the control log on block servers |
-| [output-policies](output-policies.md) | Group directories and the lifetime of outputs |
-| [output-space](output-space.md) | Output space is booked at admission |
-| [outputs-on-tape](outputs-on-tape.md) | Moving outputs to tape |
-| [scan-admission](scan-admission.md) | Booking the span of scans |
-| [send-process](send-process.md) | The mover sends from a child process |
-| [server-memory](server-memory.md) | Why block servers were killed for their memory |
-| [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
+| [layout](layout.md) | The package layout |
 | [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |
 | [limits-and-contradictions](limits-and-contradictions.md) | The verdict on each limit and contradiction of release 0.2.0 |
+| [log-archive](log-archive.md) | Archiving the control log on block servers |
 | [makespan](makespan.md) | The makespan at full rate, and standstills of a full cache |
 | [makespan-attribution](makespan-attribution.md) | Why a real run is slower than its simulation |
 | [missed-faults](missed-faults.md) | What the random checks missed |
@@ -88,73 +83,80 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [mounted-scans](mounted-scans.md) | Mounted scans within 5% |
 | [mover-stages](mover-stages.md) | The stages of a tape read |
 | [one-read-ahead](one-read-ahead.md) | One read-ahead for every scan |
-| [output-contract](output-contract.md) | Unfinished outputs, reruns and closing |
-| [page-cache-fills](page-cache-fills.md) | How the mount fills the page cache |
 | [open-faults](open-faults.md) | Open faults, their tests, and missed speed targets |
+| [output-contract](output-contract.md) | Unfinished outputs, reruns and closing |
+| [output-policies](output-policies.md) | Group directories and the lifetime of outputs |
+| [output-space](output-space.md) | Output space is booked at admission |
+| [outputs-on-tape](outputs-on-tape.md) | Moving outputs to tape |
+| [page-cache-fills](page-cache-fills.md) | How the mount fills the page cache |
 | [parity-or-copies](parity-or-copies.md) | Parity or copies, and the block size |
+| [pilot-start](pilot-start.md) | Where a pilot's start spends its CPU time, and why the target is missed |
+| [pilots](pilots.md) | One connection in place of the job directory; Slurm arrays |
 | [plan-distribution](plan-distribution.md) | Deliveries in the order of the plan, and why they were removed |
 | [plan-order](plan-order.md) | Starting jobs in the order of the read plan |
 | [planning-slices](planning-slices.md) | Planning in short slices |
+| [pooled-disks](pooled-disks.md) | Disk time from any site that has the files; why `--site any` missed its rate |
 | [prefetching](prefetching.md) | Random and sparse readers beside a straggler |
 | [promise-check-after-read-leases](promise-check-after-read-leases.md) | Histories, kills and a second reading of archiving, groups and `root://` |
 | [promise-check-after-the-log-archive](promise-check-after-the-log-archive.md) | Histories, power losses and a second reading of the new save and recovery paths |
 | [promise-coverage](promise-coverage.md) | Which promises were checked, at which commit and how |
 | [read-ahead](read-ahead.md) | Read-ahead |
+| [read-cost](read-cost.md) | The cost of a read after the rewrite |
 | [read-deadlines](read-deadlines.md) | The deadline of a read |
 | [read-efficiency](read-efficiency.md) | The cost of a cached read |
+| [read-leases](read-leases.md) | Lookups are answered inside the site, and stay linearizable |
 | [reader-leases](reader-leases.md) | Readers of an output that is replaced |
+| [reads-outside-jobs](reads-outside-jobs.md) | Hot remote files, serial opens, one user's scan, and pins |
 | [rebuild-rate](rebuild-rate.md) | What limits a rebuild |
 | [recall-benchmarks](recall-benchmarks.md) | Benchmarks that can detect thrash, the stampede and idle drives |
-| [read-leases](read-leases.md) | Lookups are answered inside the site, and stay linearizable |
 | [recovery](recovery.md) | The search for outputs, which the log archive has replaced |
 | [recovery-quorum](recovery-quorum.md) | Witnesses, confirmed copies and excluded servers, in place of two delays |
-| [rolling-upgrades](rolling-upgrades.md) | Cluster versions, the schema snapshot, and a directory for each release |
 | [redundancy](redundancy.md) | Restoring redundancy |
 | [reported-finds](reported-finds.md) | Reported finds that are still open |
 | [restriping](restriping.md) | Draining a server whose rows have no spare |
 | [review](review.md) | Review against external sources |
-| [read-cost](read-cost.md) | The cost of a read after the rewrite |
-| [small-file-reads](small-file-reads.md) | The start of jobs with small files |
-| [scan-failover](scan-failover.md) | Scans beside slow disks, lost hosts and repairs |
-| [scans-beside-writes](scans-beside-writes.md) | Why writes of lower priority made scans wait |
-| [scan-waits](scan-waits.md) | Where a scan's waiting went |
+| [rolling-upgrades](rolling-upgrades.md) | Cluster versions, the schema snapshot, and a directory for each release |
 | [run-timing](run-timing.md) | When a run is loaded |
+| [scan-admission](scan-admission.md) | Booking the span of scans |
+| [scan-failover](scan-failover.md) | Scans beside slow disks, lost hosts and repairs |
+| [scan-waits](scan-waits.md) | Where a scan's waiting went |
+| [scans-beside-writes](scans-beside-writes.md) | Why writes of lower priority made scans wait |
 | [scheduler-rewrite](scheduler-rewrite.md) | The scheduler's rewrite, and the simulation that guided it |
 | [scheduling-policy](scheduling-policy.md) | The scheduling policy |
 | [second-recalls](second-recalls.md) | Four second recalls that the guarantees permitted |
-| [source-decoding](source-decoding.md) | Reconstruction at the source site |
+| [send-process](send-process.md) | The mover sends from a child process |
 | [separate-machines](separate-machines.md) | Runs on separate machines |
+| [server-memory](server-memory.md) | Why block servers were killed for their memory |
+| [sharing-and-quotas](sharing-and-quotas.md) | Sharing and quotas |
+| [short-tasks](short-tasks.md) | What limits very short tasks |
 | [simulator](simulator.md) | The cluster simulator |
 | [slow-is-failed](slow-is-failed.md) | Leaving slow disks, paths and brokers, and the rate of repairs |
+| [small-file-reads](small-file-reads.md) | The start of jobs with small files |
 | [small-files](small-files.md) | The block size of small files |
-| [inline-commits](inline-commits.md) | Small outputs cost one commit, and a disk syncs once for many |
 | [small-outputs](small-outputs.md) | Round trips of a small output |
-| [staging-pacing](staging-pacing.md) | Staging beside reserved reads |
+| [source-decoding](source-decoding.md) | Reconstruction at the source site |
 | [spool-copies](spool-copies.md) | Delivered files stay in the spool |
+| [staging-pacing](staging-pacing.md) | Staging beside reserved reads |
 | [staging-rate](staging-rate.md) | One mover at a drive's rate, and fills that do not wait |
+| [standard-output](standard-output.md) | A copy of the journal at a second site, in place of tiny outputs |
 | [start-up](start-up.md) | The start of a job |
 | [starved-tasks](starved-tasks.md) | The task is the unit of starvation |
+| [steady-workload](steady-workload.md) | A workload that is bound by disk time at a small site |
 | [steering-and-hedging](steering-and-hedging.md) | Steering and hedging |
 | [submit-directory-copy](submit-directory-copy.md) | The copy of the submit directory |
 | [substitutes](substitutes.md) | Copies of a slow server's blocks |
-| [steady-workload](steady-workload.md) | A workload that is bound by disk time at a small site |
 | [tape-backends](tape-backends.md) | Tape systems that schedule their own drives |
 | [tape-faults](tape-faults.md) | Telling a fault of the tape service from a fault of a file |
 | [tape-libraries](tape-libraries.md) | Feeding a tape library that orders its own reads |
 | [tape-limits](tape-limits.md) | What no mover can decide, the remaining second reads, and the mocks' sources |
-| [standard-output](standard-output.md) | A copy of the journal at a second site, in place of tiny outputs |
-| [task-contract](task-contract.md) | Private task directories, and the return of their files |
-| [timeouts-across-failovers](timeouts-across-failovers.md) | Timeouts across failovers |
-| [test-scheduling](test-scheduling.md) | Running the tests without false failures |
 | [tape-plan](tape-plan.md) | Planning tape reads by cartridge |
+| [task-contract](task-contract.md) | Private task directories, and the return of their files |
 | [task-contract-trial](task-contract-trial.md) | An independent trial of the task contract |
 | [task-dispatch](task-dispatch.md) | Handing out tasks |
-| [pilot-start](pilot-start.md) | Where a pilot's start spends its CPU time, and why the target is missed |
-| [pilots](pilots.md) | One connection in place of the job directory; Slurm arrays |
-| [reads-outside-jobs](reads-outside-jobs.md) | Hot remote files, serial opens, one user's scan, and pins |
-| [week-at-600](week-at-600.md) | A wrong model of writes, and what limits the simulated week |
-| [pooled-disks](pooled-disks.md) | Disk time from any site that has the files; why `--site any` missed its rate |
+| [test-scheduling](test-scheduling.md) | Running the tests without false failures |
+| [timeouts-across-failovers](timeouts-across-failovers.md) | Timeouts across failovers |
 | [usage-records](usage-records.md) | Accounting for reads and saves |
+| [week-at-600](week-at-600.md) | A wrong model of writes, and what limits the simulated week |
 | [whole-results-review](whole-results-review.md) | A second reading of the correctness fixes |
 | [worker-metering](worker-metering.md) | Measuring a worker's waiting |
 | [worker-results](worker-results.md) | When a worker's result is whole |

@@ -9,6 +9,8 @@ code unless its row says otherwise. The `cause-*.md` entries have the partial fi
 | Id | Trigger and effect | Test |
 | --- | --- | --- |
 | K2 | One site fails while a second is reverted with its memory and its block servers, and the third is behind. Their latest commits are lost, which [no fix can prevent](cause-control-state.md). | |
+| trial 4 | Tasks write one path through a link: in a hidden directory, one of over 1,000 entries, or an existing `../NAME`. The last write wins, without a notice. The contract leaves that to the program, but the path looks private. Reproduced. | |
+| trial 6 | Jobs of two users, or with different submit directories, return one path at the same instant. They share no lock, so one version can be lost. | |
 
 ## Wrong answers
 
@@ -21,9 +23,6 @@ code unless its row says otherwise. The `cause-*.md` entries have the partial fi
 | trial 1 | A file that is too large to copy changes during a job, and a task reads it only through a read-only bind mount of its directory. The task completes, since [that sets no access time](task-contract-trial.md#the-remaining-heuristics). Reproduced. | |
 | trial 2 | The user removes or overwrites a returned file before another task writes its path, as between a failure and its `retry`. The job completes without that version, with a notice, and its task does not run again. Reproduced. | |
 | trial 3 | A run of a `{file}` command rewrites a file with bytes that begin with all of its old ones, and that file exceeds 4 KiB or is not among the last 64. It counts as an append, so the earlier version is not kept. Reproduced. | |
-| trial 4 | Tasks write one path through a link: in a hidden directory, one of over 1,000 entries, or an existing `../NAME`. The last write wins, without a notice. The contract leaves that to the program, but the path looks private. Reproduced. | |
-| trial 5 | A task's copy is on tmpfs, and it updates a copied file only through a mapping that it has first read. No time changes, so the update is dropped, unless a required `--output` then has no match. Seen in a unit test. | |
-| trial 6 | Jobs of two users, or with different submit directories, return one path at the same instant. They share no lock, so one version can be lost. | |
 
 ## Failures and hangs
 
@@ -37,14 +36,13 @@ code unless its row says otherwise. The `cause-*.md` entries have the partial fi
 | copies_lost | After a reboot of its host, a mover logs the first reads of its orders as `copies_lost`, since [its disk may be old](cause-tape-errors.md). Nothing is read twice. | `test_reboot_does_not_make_first_reads_count_as_lost_copies` |
 | outside 9 | Only one file is requested while a remote recall command calls every file missing. The intact file fails until a retry; [a bad file looks the same](tape-limits.md). | `test_lost_namespace_of_a_recall_command_fails_no_lone_file` |
 | K54 | Open, replaced outputs exceed a quarter of a site, their reader reaches no agent for 5 minutes, or both of their sites are lost in turn. Their reads fail. | `test_open_replaced_outputs_may_exceed_a_quarter_of_a_site` |
-| archive 1 | An output is archived while it is open, and the caches then evict it. Its reader fails with `VersionConflictError` instead of recalling it. [Reproduced](promise-check-after-read-leases.md). | |
-| replay 1 | After the loss of all control state and the rollback of one site, one paused block server [stopped all lookups](promise-check-after-read-leases.md#histories) until it resumed. Seen in a history. | |
+| reboot, replay 1 | After a reboot of all hosts, or the loss of all control state and the rollback of one site, one silent block server stops all lookups until it answers or leaves the configuration. [It may have the only current copy of the log](recovery-quorum.md#costs-and-limits). Seen in a history. | |
 | R6-8 | `flock` on a directory returns at once, also with `-n`, while another mount has it. Only the holder's accesses to outputs on the mount wait; [the kernel sends no request](cause-mount-versions.md). | `test_non_blocking_lock_on_a_directory_fails_while_another_mount_has_it` |
 | K19, K20, K24, K25 | Seen once, causes unknown: two remote jobs with `--on-revoke continue` failed; all brokers were on standby, probably on a full disk, which is fixed; a backlog with tasks timed out; block servers were killed for memory in fills. | |
 | R21-2 | After `retry --exclude`, a task opens its earlier output without truncation, only to replace it. [It fails](cause-retries.md). The fix of R18-5 caused it. | `test_task_may_touch_and_replace_its_output_after_an_exclusion` |
 | T12-6 | Quotas that an operator sets, or all jobs' reservations, exceed the output space, or saves fill all sites but one. Other users [take a job's `--output-size`](cause-stale-knowledge.md), and it fails. | `test_other_users_take_no_reserved_output_space` |
 | late start | A job is cancelled, also by a ban, while its site's agent is down. Its workers hear only from that agent, so their commands go on, and assigned tasks and `{file}` runs start. They can write local files, but no output. | `test_no_command_starts_after_a_cancellation_while_the_agent_is_down` |
-| trial 7 | A job without `--output` is cancelled, or loses a supervisor. Its snapshot of up to 50 MB, or that supervisor's copies, stay in `.costage-USER/` until the user removes them. | |
+| trial 7 | A job without `--output` loses a supervisor, or ends while it has none. That supervisor's copies, or the snapshot of up to 50 MB, stay in `.costage-USER/` until the user removes them. | |
 
 ## Other promises
 
@@ -86,21 +84,14 @@ around a failed server may fetch 15 MiB instead of 8.
 
 ## Speed
 
-- At full rate the makespan is [twice the bound](makespan.md), and 35 to 42% of the jobs miss their rate. The median mounted scan waits 4%, so
-  little is left for faults. Disks are under 50% busy, slots over 55% empty, and 55 to 89 s pass after the last tape read.
-- The [small-file benchmark](small-file-reads.md) gives 46% of the bound, where the release gives 51% on the same machine; its makespan is longer.
-- [One cached reader](read-cost.md) gets 54% of a raw socket, sparse cached reads less than half of the release's rate, and paced reads cost 3.1 CPU-s/GB.
-- Planning slices have a p99 of 62 to 82 ms, and simulated mean turnaround rose from 1,973 to 3,806 s.
-- At the [design target](control-plane-scale.md#after-the-schedulers-rewrite) with tasks, a saturated agent makes a small job behind 5,000 others take 2.3 s. At a tenth of the size, that phase timed out in one of three runs, cause unknown.
-- Scans miss their rate on an overbooked site or link, and [no order of disk operations helps](scans-beside-writes.md#what-failed). An unmeasured scan of 11% costs twice its booking.
-- A mounted scan at 500 MB/s of span sometimes loses its first pass beside a slow disk, and [a mount's CPU time and memory](mounted-scans.md#holes-memory-and-cpu-time-measured-again) are unchanged.
+[Performance](../docs/performance.md) has each missed target. These limits have no row there:
+
+- Scans miss their rate on an overbooked site or link, and [no order of disk operations helps](scans-beside-writes.md#what-failed).
+- A mounted scan at 500 MB/s of span [sometimes loses its first pass](mounted-scans.md#holes-memory-and-cpu-time-measured-again) beside a slow disk.
 - A lost host costs a remote vector scan [1.1 s](source-decoding.md#results).
-- 500 concurrent downloads are slower than before their memory was bounded, and each close of an output on the mount scans all of its
-  writer's descriptors; see [large inputs](large-inputs.md).
-- At full size, [saves and the next job compete for a full site](full-size-runs.md#what-stands-in-the-way): a save evicts that job's files, and space that was freed for it can be taken again.
-- A search under `/outputs` for a dataset runs on the broker's loop, for up to 300,000 names.
-- The release and XCache were measured at full rate before [the links carried their rate](separate-machines.md#the-link-forwarder). Repeat both.
-- The scheduler has about 7,000 lines, and must have fewer than the release's 5,858. `protocol/` lacks the design's packages.
+- One supervisor runs [about 30 empty tasks a second](short-tasks.md), which limits a wide job on the local backend.
+- At the [design target](control-plane-scale.md#after-the-schedulers-rewrite) with tasks, a small job behind 5,000 others took 2.3 s. That was measured before pilots.
+- Each close of an output on the mount scans all of its writer's descriptors; see [large inputs](large-inputs.md).
 
 ## What integration taught
 

@@ -31,6 +31,7 @@ copy, and one waited for every dead server.
 ## Costs and limits
 
 - After a reboot of all hosts, a server that stays down, and was not excluded before, stops lookups until an operator removes it from the configuration. etcd's members have the same rule.
+  Ignoring one site's silent servers whenever etcd agrees with all other copies was considered, and rejected: after a revert of all virtual machines that is exactly the state in which the silent server has the only later delta.
 - A server's outage adds three small deltas, and a completion with `--output` up to one.
 - K2 stays. With sites A and B holding a delta, A down and B reverted with its memory, B and C are in a state that also arises from one failure, in which they must continue.
   Demanding confirmed block servers there would stop the cluster after one site's failure and a reboot of another's storage hosts, and would still miss a revert with memory.
