@@ -36,7 +36,6 @@ UNGUARDED_REQUESTS = {
     "repeats bytes of an append-only file, which are compared with its copy": {"CopyJournals"},
     "only brings the accounting up to date": {"GetUsageTotals", "ListFileUsage"},
     "only delays a deletion": {"RenewLeases"},
-    "is verified against the disk": {"ReportCorruption"},
     "sets a rate that the next request replaces": {"AllocateSendRates"},
 }
 """The requests that do not pass the broker's guard, by the reason why a late copy is harmless."""

@@ -141,7 +141,6 @@ class AgentService:
             user_api.LocateFiles: lookups.locate_files,
             user_api.RenewLeases: self._leases.renew_leases,
             user_api.ListLeases: self._leases.list_leases,
-            user_api.ReportCorruption: self._storage.report_corruption,
             upload_api.CheckOutputName: lookups.check_output_name,
             upload_api.CommitUpload: self._commit_upload,
             upload_api.CommitUploads: self._commit_batch,

@@ -113,20 +113,20 @@ def copy_file(
             target.abort()
 
 
-def _get_marker_path(entry: Entry, destination: str) -> Path:
+def _get_flag_path(entry: Entry, destination: str) -> Path:
     return Path(destination, f".costage-{hashlib.sha256(entry.path.encode()).hexdigest()[:16]}.unfinished")
 
 
 @contextlib.contextmanager
 def mark_unfinished_download(entries: Sequence[Entry], destination: str) -> Iterator[None]:
     """Mark a new `destination` as a directory's copy until the block succeeds, so that a repetition continues it."""
-    marker_path = _get_marker_path(entries[0], destination)
-    if len(entries) == 1 and entries[0].is_directory and not marker_path.parent.exists():
-        create_directory(marker_path.parent)
-        marker_path.touch()
+    flag_path = _get_flag_path(entries[0], destination)
+    if len(entries) == 1 and entries[0].is_directory and not flag_path.parent.exists():
+        create_directory(flag_path.parent)
+        flag_path.touch()
     yield
-    if marker_path.exists():
-        marker_path.unlink()
+    if flag_path.exists():
+        flag_path.unlink()
 
 
 def plan_download(client: Client, entries: Sequence[Entry], destination: str, *, recursive: bool) -> list[Copy]:
@@ -136,7 +136,7 @@ def plan_download(client: Client, entries: Sequence[Entry], destination: str, *,
         if entry.is_directory and not recursive:
             raise PathIsDirectoryError(f"{entry.path} is a directory: use --recursive to copy its files")
         target = Path(destination)
-        is_into_directory = target.is_dir() and not _get_marker_path(entry, destination).exists()
+        is_into_directory = target.is_dir() and not _get_flag_path(entry, destination).exists()
         if len(entries) > 1 or is_into_directory or (destination.endswith("/") and not entry.is_directory):
             target /= posixpath.basename(entry.path)
         files = client.list_complete_directory(entry.path, recursive=True) if entry.is_directory else [entry]
@@ -291,9 +291,9 @@ def plan_upload(
 ) -> list[Copy]:
     """Map local files to outputs as `cp` does, and raise for any name that is in use."""
     root = normalize_path(destination)
-    # `root` may be a directory, so only a repetition of this copy removes its marker.
-    marker_name = f"the copy of {str(sources[0])!r} in {root}"
-    with mark_until_saved(marker_name, get_task_index(get_worker_id())), client.session.record_refusal():
+    # `root` may be a directory, so only a repetition of this copy removes its flag.
+    flag_name = f"the copy of {str(sources[0])!r} in {root}"
+    with mark_until_saved(flag_name, get_task_index(get_worker_id())), client.session.record_refusal():
         client.get_identity().require_write(root, modify=overwrite)
         existing_paths = _list_file_paths(client, root)
     is_user_directory = root.count("/") == 2

@@ -38,7 +38,7 @@ _NONCE = bytes(12)
 """A key is derived from its plaintext, so it encrypts no other."""
 _SAVE_TIMEOUT = 120.0
 _CODE_SUFFIXES = (".py", ".sh", ".C", ".cc", ".cpp", ".cxx", ".h", ".so", ".pcm", ".jl", ".R")
-_ENVIRONMENT_MARKERS = ("pyvenv.cfg", "conda-meta")
+_ENVIRONMENT_FILES = ("pyvenv.cfg", "conda-meta")
 
 
 class SnapshotEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -160,7 +160,7 @@ class SnapshotBuilder:
                 raise UsageError(f"cannot list the working directory {path}: {error.strerror}") from None
             return [] if isinstance(error, FileNotFoundError) else self._use_in_place(directory)
         if directory.parts:
-            if directory.name.startswith(".") or os.path.ismount(path) or set(names) & set(_ENVIRONMENT_MARKERS):
+            if directory.name.startswith(".") or os.path.ismount(path) or set(names) & set(_ENVIRONMENT_FILES):
                 return self._use_in_place(directory)
             if len(names) > max(max_count, 0):
                 self.oversized_names.append(f"{directory}/")

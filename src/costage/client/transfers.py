@@ -75,9 +75,7 @@ def run_transfers(
             thread.join(deadline - time.monotonic())
 
 
-def map_in_threads(
-    function: Callable[[_Item], _Result], items: Sequence[_Item], cancel_timeout: float = 0.0
-) -> list[_Result]:
+def map_in_threads(function: Callable[[_Item], _Result], items: Sequence[_Item]) -> list[_Result]:
     """Return `function(item)` for each item. The first error, or Ctrl-C, skips the calls that have not started."""
 
     def store_result(index: int, on_progress: ProgressCallback) -> None:
@@ -87,5 +85,5 @@ def map_in_threads(
         return [function(items[0])]
     results: dict[int, _Result] = {}
     calls = [partial(store_result, index) for index in range(len(items))]
-    run_transfers(calls, PARALLEL_TRANSFER_COUNT, lambda *_: None, cancel_timeout)
+    run_transfers(calls, PARALLEL_TRANSFER_COUNT, lambda *_: None, cancel_timeout=0.0)
     return [results[index] for index in range(len(items))]

@@ -85,10 +85,6 @@ class Server(Record, frozen=True):
     def is_reachable(self) -> bool:
         return self.state in (ServerState.UP, ServerState.FAILED)
 
-    @property
-    def is_decommissioned(self) -> bool:
-        return self.is_draining and not self.is_reachable
-
 
 class Maintenance(Record, frozen=True):
     """A block server or mover may be down until `ends_at`. Its `server_lost_timeout` starts only then."""

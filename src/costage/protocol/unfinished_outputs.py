@@ -1,6 +1,6 @@
-"""The marker files through which a supervisor learns of outputs that a task wrote and never saved whole.
+"""The flag files through which a supervisor learns of outputs that a task wrote and never saved whole.
 
-A marker exists from the first write, because a writer that is killed can report nothing.
+A flag file exists from the first write, because a writer that is killed can report nothing.
 """
 
 import contextlib
@@ -23,65 +23,65 @@ def _get_writer_id(process_id: int) -> str:
     return f"{process_id}-{os.urandom(8).hex()}"
 
 
-def _get_marker_path(path: str, task_index: int | None, marker_id: str = "") -> Path:
+def _get_flag_path(path: str, task_index: int | None, flag_id: str = "") -> Path:
     """Raise KeyError in a process that has no supervisor."""
     directory = Path(os.environ[INCIDENT_FILE_VARIABLE]).with_name(_DIRECTORY_NAME)
-    name = f"{task_index}-{hashlib.sha256(path.encode()).hexdigest()}.{_get_writer_id(os.getpid())}-{marker_id}"
+    name = f"{task_index}-{hashlib.sha256(path.encode()).hexdigest()}.{_get_writer_id(os.getpid())}-{flag_id}"
     return directory / name
 
 
-def mark_output(path: str, task_index: int | None, marker_id: str = "") -> None:
-    """`marker_id` tells apart the writers of one process."""
+def mark_output(path: str, task_index: int | None, flag_id: str = "") -> None:
+    """`flag_id` tells apart the writers of one process."""
     if INCIDENT_FILE_VARIABLE not in os.environ:
         return
     try:
-        marker_path = _get_marker_path(path, task_index, marker_id)
-        marker_path.parent.mkdir(exist_ok=True)
-        marker_path.write_text(path, encoding="utf-8")
+        flag_path = _get_flag_path(path, task_index, flag_id)
+        flag_path.parent.mkdir(exist_ok=True)
+        flag_path.write_text(path, encoding="utf-8")
     except OSError as error:
         # A container may inherit the variable without write access to the job directory.
         if error.errno not in (errno.ENOENT, errno.EACCES, errno.EROFS):
             raise
 
 
-def _list_marker_paths(path: str, task_index: int | None) -> list[Path]:
-    """Return the markers of all processes of the task."""
+def _list_flag_paths(path: str, task_index: int | None) -> list[Path]:
+    """Return the flags of all processes of the task."""
     with contextlib.suppress(KeyError, OSError):
-        own_path = _get_marker_path(path, task_index)
+        own_path = _get_flag_path(path, task_index)
         return list(own_path.parent.glob(f"{own_path.stem}.*"))
     return []
 
 
 @contextlib.contextmanager
 def mark_until_saved(path: str, task_index: int | None) -> Iterator[None]:
-    """Leave a marker unless the block saves `path`, or another writer wins its exclusive creation."""
+    """Leave a flag unless the block saves `path`, or another writer wins its exclusive creation."""
     mark_output(path, task_index)
     try:
         yield
     except PathExistsError:
-        remove_own_marker(path, task_index)
+        remove_own_flag(path, task_index)
         raise
     unmark_output(path, task_index)
 
 
-def remove_own_marker(path: str, task_index: int | None, marker_id: str = "") -> None:
+def remove_own_flag(path: str, task_index: int | None, flag_id: str = "") -> None:
     """Call it when a writer has saved or discarded its changes, which makes up for no other writer's."""
     with contextlib.suppress(KeyError, OSError):
-        _get_marker_path(path, task_index, marker_id).unlink()
+        _get_flag_path(path, task_index, flag_id).unlink()
 
 
 def unmark_output(path: str, task_index: int | None) -> None:
     """Call it when `path` is replaced as a whole, or removed."""
-    for marker_path in _list_marker_paths(path, task_index):
+    for flag_path in _list_flag_paths(path, task_index):
         with contextlib.suppress(OSError):
-            marker_path.unlink()
+            flag_path.unlink()
 
 
 def is_output_marked(path: str, task_index: int | None) -> bool:
-    return bool(_list_marker_paths(path, task_index))
+    return bool(_list_flag_paths(path, task_index))
 
 
 def find_unfinished_output(run_path: Path, task_index: int) -> str | None:
-    marker_path = next(run_path.glob(f"{_DIRECTORY_NAME}/{task_index}-*"), None)
-    # A writer that was killed while it created the marker leaves it empty.
-    return (marker_path.read_text(encoding="utf-8") or "an output") if marker_path else None
+    flag_path = next(run_path.glob(f"{_DIRECTORY_NAME}/{task_index}-*"), None)
+    # A writer that was killed while it created the flag leaves it empty.
+    return (flag_path.read_text(encoding="utf-8") or "an output") if flag_path else None

@@ -1,6 +1,5 @@
 """Linux's notifications of changed files."""
 
-import contextlib
 import ctypes
 import fcntl
 import os
@@ -13,7 +12,7 @@ from pathlib import Path
 from costage.model.linux import call_libc
 
 IN_MODIFY, IN_CLOSE_WRITE, IN_MOVED_TO, IN_CREATE = 0x2, 0x8, 0x80, 0x100
-IN_ACCESS, IN_CLOSE_NOWRITE, IN_OPEN, IN_ONESHOT = 0x1, 0x10, 0x20, 0x80000000
+IN_ACCESS, IN_CLOSE_NOWRITE, IN_ONESHOT = 0x1, 0x10, 0x80000000
 _IN_Q_OVERFLOW = 0x4000
 _EVENT_HEADER = struct.Struct("iI4xI")
 
@@ -32,11 +31,6 @@ class Inotify:
         watch_id = call_libc("inotify_add_watch", self.descriptor, bytes(path), self._mask)
         self._paths[watch_id].add(path)
         return watch_id
-
-    def remove_watch(self, watch_id: int) -> None:
-        self._paths.pop(watch_id, None)
-        with contextlib.suppress(OSError):  # It has ended with its inode.
-            call_libc("inotify_rm_watch", self.descriptor, watch_id)
 
     def iterate_events(self) -> Iterator[tuple[int, str, int]]:
         """Yield the watch id, the name in a watched directory, and the mask of each queued event."""

@@ -48,7 +48,7 @@ class ErrorLog:
 
     def close(self) -> None:
         if (omitted_size := -self._remaining_size - len(self._tail)) > 0:
-            marker = f"\n[costage: {omitted_size} bytes omitted: the limit is {ERROR_HEAD_SIZE_MAX} bytes]\n"
-            _append_data(self._path, marker.encode())
+            notice = f"\n[costage: {omitted_size} bytes omitted: the limit is {ERROR_HEAD_SIZE_MAX} bytes]\n"
+            _append_data(self._path, notice.encode())
         if self._tail:
             _append_data(self._path, self._tail)

@@ -35,7 +35,7 @@ from costage.model.paths import is_output_path
 from costage.model.records import Output
 from costage.protocol.api.user_api import ABSENT_CONTENT_ID, Entry, build_incomplete_error
 from costage.protocol.incidents import record_incident
-from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
+from costage.protocol.unfinished_outputs import mark_output, remove_own_flag
 
 _ResultT = TypeVar("_ResultT")
 _COMPLETION_TIMEOUT = 30.0
@@ -108,7 +108,7 @@ class OpenFiles:
                     self._stale_paths.pop(request.thread_id, None)
                 self.sections.record_version(request.thread_id, node.path, node.get_base_id(), was_read=True)
                 if is_output_path(node.path):
-                    remove_own_marker(node.path, get_task_index(worker_id), str(request.thread_id))
+                    remove_own_flag(node.path, get_task_index(worker_id), str(request.thread_id))
                 self._incomplete_sources.pop(request.thread_id, None)
                 if not node.is_complete:
                     self._incomplete_sources[request.thread_id] = request.id

@@ -22,7 +22,7 @@ from costage.model.records import Output
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.api.user_api import ABSENT_CONTENT_ID, RenameOutput, StatPath
 from costage.protocol.incidents import INCIDENT_FILE_VARIABLE
-from costage.protocol.unfinished_outputs import mark_output, remove_own_marker, unmark_output
+from costage.protocol.unfinished_outputs import mark_output, remove_own_flag, unmark_output
 
 _RECENT_SAVE_COUNT = 16
 
@@ -185,7 +185,7 @@ class OutputSpool:
 
     def _record_change(self) -> None:
         if not (self.is_unfinished or self.is_unlinked):
-            mark_output(self._uploader.path, self._uploader.marker_index, self._uploader.marker_id)
+            mark_output(self._uploader.path, self._uploader.flag_index, self._uploader.flag_id)
         self._uploader.record_change()
         self.is_unfinished = self._has_unsaved_changes = True
 
@@ -264,7 +264,7 @@ class OutputSpool:
             elif created_output := self._create_locked_output(is_complete=is_complete):
                 output = created_output
             else:
-                return remove_own_marker(self._uploader.path, self._uploader.marker_index, self._uploader.marker_id)
+                return remove_own_flag(self._uploader.path, self._uploader.flag_index, self._uploader.flag_id)
             self._on_save(output)
             self._saved_content_ids.append(output.content_id)
             # A replacement or an update has ended, so later changes derive from its result.
@@ -314,7 +314,7 @@ class OutputSpool:
                         self._save_version(is_complete=action is CloseAction.COMPLETE and not is_copy)
                         self.is_unfinished = self._is_locked_update = self._is_marked_incomplete = False
                         if action is CloseAction.COMPLETE and is_copy:
-                            unmark_output(self._uploader.path, self._uploader.marker_index)
+                            unmark_output(self._uploader.path, self._uploader.flag_index)
 
     @contextmanager
     def change_name(self, new_path: str | None) -> Iterator[None]:
@@ -323,9 +323,9 @@ class OutputSpool:
             path = self._uploader.path
             yield
             if self.is_unfinished:
-                unmark_output(path, self._uploader.marker_index)
+                unmark_output(path, self._uploader.flag_index)
                 if new_path:
-                    mark_output(new_path, self._uploader.marker_index, self._uploader.marker_id)
+                    mark_output(new_path, self._uploader.flag_index, self._uploader.flag_id)
             self._uploader.path, self.is_unlinked = new_path or path, new_path is None
 
     @contextmanager

@@ -1,4 +1,4 @@
-"""Records each file that the site's block servers send to users, and the site's share of the saved outputs."""
+"""Records each file that the site's block servers send to users, and the site's part of the saved outputs."""
 
 import asyncio
 import contextlib

@@ -12,9 +12,7 @@ from costage.agent.wakeups import wait_for_event
 from costage.model.errors import CostageError
 from costage.model.identity import Identity
 from costage.protocol.api.mover_api import AllocateSendRates
-from costage.protocol.api.user_api import ReportCorruption
 from costage.protocol.block import management as block_admin
-from costage.protocol.block.frames import PieceKey
 from costage.transfer.admin import ServerAdmin
 from costage.transfer.pool import ConnectionPool
 
@@ -29,7 +27,7 @@ def _send_request(admin: ServerAdmin, request: block_admin.ManagementRequest) ->
             return admin.get_status(request.damage_cursor, request.job_limits)
         case block_admin.ListInventory():
             return admin.list_inventory(request.after_key)
-        case block_admin.FetchPiece() | block_admin.WritePieces():
+        case block_admin.FetchPiece() | block_admin.WritePieces() | block_admin.VerifyPiece():
             raise TypeError(f"the reconciler does not send {type(request).__name__}")
         case block_admin.DescribePieces():
             return admin.describe_pieces(request.keys)
@@ -37,8 +35,6 @@ def _send_request(admin: ServerAdmin, request: block_admin.ManagementRequest) ->
             return admin.delete_pieces(request.keys)
         case block_admin.DeleteBlocks():
             return admin.delete_blocks(request.pieces, request.condition.revision)
-        case block_admin.VerifyPiece():
-            return admin.verify_piece(request.key)
         case block_admin.SetLinkRates():
             return admin.set_link_rates(request.rates)
         case block_admin.CopyFile():
@@ -77,10 +73,6 @@ class StorageDriver:
             reply = error
         del self._calls[call.call_id]
         self._reconciler.handle_reply(time.monotonic(), call.call_id, reply)
-        self.has_work.set()
-
-    async def report_corruption(self, identity: Identity, request: ReportCorruption) -> None:
-        self._reconciler.handle_corruption_report(request.server, PieceKey(request.content_id, request.generation))
         self.has_work.set()
 
     async def allocate_send_rates(self, identity: Identity, request: AllocateSendRates) -> dict[str, float]:

@@ -52,12 +52,12 @@ class _Booking(NamedTuple):
 
 
 def divide_rate(rate: float, demands: Mapping[str, float]) -> dict[str, float]:
-    """Return max-min fair shares of `rate`. What no demand needs is divided evenly."""
-    shares = {}
+    """Return the max-min fair division of `rate`. What no demand needs is divided evenly."""
+    rates = {}
     for index, name in enumerate(sorted(demands, key=demands.__getitem__)):
-        shares[name] = min(demands[name], rate / (len(demands) - index))
-        rate -= shares[name]
-    return {name: share + rate / len(shares) for name, share in shares.items()}
+        rates[name] = min(demands[name], rate / (len(demands) - index))
+        rate -= rates[name]
+    return {name: own_rate + rate / len(rates) for name, own_rate in rates.items()}
 
 
 class LinkController:
@@ -108,8 +108,8 @@ class LinkController:
             for source in sources
         }
         fraction = LAUNCH_SITE_RATE_FRACTION if now < self._launch_end_time else SITE_RATE_FRACTION
-        shares = divide_rate(fraction * site_rate, link_rates)
-        return {source: min(shares[source], rate) for source, rate in link_rates.items()}
+        rates = divide_rate(fraction * site_rate, link_rates)
+        return {source: min(rates[source], rate) for source, rate in link_rates.items()}
 
     def allocate_mover_rates(self, now: float, mover: str, demands: Mapping[str, float]) -> dict[str, float]:
         """Return the mover's limit towards each site. On a link that it does not use yet, it gets a new sender's."""

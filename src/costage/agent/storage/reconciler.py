@@ -24,8 +24,7 @@ from costage.model.records import Recall, Replica, ReplicaState, Restripe, Serve
 from costage.model.state import Change, ClusterState
 from costage.model.striping.geometry import Layout
 from costage.protocol.api.service_api import AgentReport, ReplicaKey
-from costage.protocol.block.frames import PieceKey
-from costage.protocol.block.management import CopyServer, ServerStatus, VerifyPiece
+from costage.protocol.block.management import CopyServer, ServerStatus
 
 STRAGGLER_DELAY = 2.0
 """How long after a replica is sealed its slowest server may still be writing, before a repair takes over."""
@@ -71,7 +70,6 @@ class StorageReconciler:
         """By file id, the copies that have ended without making the replica whole."""
         self._degraded_ids: set[int] = set()
         self._unreachable_servers: set[str] = set()
-        self._verifying_servers: set[str] = set()
         self._recall_check_interval = config.server_lost_timeout / 3
         self._next_recall_check_time = -math.inf
         self._moved_replicas: list[tuple[IdSet, list[str]]] = []
@@ -116,19 +114,6 @@ class StorageReconciler:
     def handle_reply(self, now: float, call_id: int, reply: Any) -> None:
         """`reply` is the result of a `StartCall`'s request, or the `CostageError` with which it failed."""
         self._calls.handle_reply(now, call_id, reply)
-
-    def handle_corruption_report(self, server_name: str, key: PieceKey) -> None:
-        """Have the server verify the piece. One verification a server bounds the load that false reports cause."""
-        server, replica = self._poller.find_reachable(server_name), self._index.find_replica(key)
-        if server is None or replica is None or server_name in self._verifying_servers:
-            return
-
-        def handle_reply(now: float, reply: object) -> None:
-            self._verifying_servers.remove(server_name)
-            self._inspector.request_inspection(replica.file_id)
-
-        self._verifying_servers.add(server_name)
-        self._calls.start_call(server.endpoint, VerifyPiece(key), handle_reply)
 
     def take_commands(self, now: float) -> list[StartCall | CancelCall]:
         self._poller.start_polls(now)

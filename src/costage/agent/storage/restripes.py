@@ -60,7 +60,7 @@ class Restriper:
         self._tasks[target.generation] = _Task(target)
 
     def remove_target(self, generation: int) -> None:
-        """A copy in flight continues: its blocks are either already stored or refused by the target's tombstones."""
+        """A copy in flight continues: its blocks are either stored, or refused as those of a deleted piece."""
         if task := self._tasks.pop(generation, None):
             self.sealed.pop(task.key, None)
             self._surveyor.invalidate_survey(task.target.file_id)

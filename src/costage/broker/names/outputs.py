@@ -100,7 +100,7 @@ class OutputNames:
     def has_other_tasks_data(self, identity: Identity, task_index: int | None, output: Output) -> bool:
         """Return whether `output` holds a part of the job's result that a task other than `task_index` has saved."""
         state = self._context.state
-        # An empty file, such as a lock or a marker, holds no result.
+        # An empty file, such as a lock or a flag, holds no result.
         if task_index is None or not (job := state.jobs.get(identity.job_id or 0)) or not output.size:
             return False
         if output.task_runs:
@@ -169,10 +169,6 @@ class OutputNames:
     def _move_output(self, now: float, output: Output, new_path: str) -> None:
         self._context.apply(replace(output, path=new_path, renamed_at=now))
         self._context.remove_record(Output, output.path)
-
-    def discard_output(self, now: float, output: Output, cause: str) -> None:
-        self._require_unused([output])
-        self._delete_output(now, output, cause)
 
     def _delete_output(self, now: float, output: Output, cause: str) -> None:
         self._context.remove_record(Output, output.path)
@@ -319,7 +315,7 @@ class OutputNames:
         if is_leaving and is_in_group and output.owner != identity.user and not identity.is_privileged:
             raise AccessDeniedError(f"{output.path} counts against the quota of {output.owner}: copy it instead")
         self._require_unawaited(identity, [output])
-        # Like a share, a move into a shared directory needs the right to read the content.
+        # Like `costage share`, a move into a shared directory needs the right to read the content.
         is_shared = is_leaving or self._list_grantees(new_path) - self._list_grantees(output.path)
         if is_shared and not identity.can_read(output.path):
             identity.require_read(output.path)

@@ -38,7 +38,7 @@ class OutputSharing:
         elif path in paths:
             paths.remove(path)
         else:
-            raise PathNotFoundError(f"{path} itself is not shared with {grantee}: `costage share` lists your shares")
+            raise PathNotFoundError(f"{path} itself is not shared with {grantee}: `costage share` lists what you share")
         if paths:
             self._context.apply(SharedPaths(grantee, tuple(sorted(paths))))
         else:

@@ -32,7 +32,7 @@ from costage.protocol.api.upload_api import (
     FinishTask,
     UploadSpec,
 )
-from costage.protocol.unfinished_outputs import mark_output, remove_own_marker, unmark_output
+from costage.protocol.unfinished_outputs import mark_output, remove_own_flag, unmark_output
 
 PARALLEL_BATCH_COUNT = 4
 PARALLEL_UPLOAD_COUNT = 8
@@ -124,8 +124,8 @@ def upload_small_files(
     def upload_batch(batch: LocalFiles, report_progress: ProgressCallback) -> None:
         if not (commits := _load_commits(session, batch, overwrite=overwrite, is_staged=is_staged)):
             return
-        request, marker_index = CommitUploads(commits=tuple(commits.values())), get_task_index(get_worker_id())
-        mark_output(*(marker := (request.commits[0].spec.path, marker_index, "batch")))
+        request, flag_index = CommitUploads(commits=tuple(commits.values())), get_task_index(get_worker_id())
+        mark_output(*(flag := (request.commits[0].spec.path, flag_index, "batch")))
         try:
             with contextlib.nullcontext() if is_staged else session.record_refusal():
                 reply = _send_batch(session, request, lambda: report_progress(0), timeout)
@@ -133,9 +133,9 @@ def upload_small_files(
             abort_upload(session, request.commits[0].spec)
             raise
         saved_ids = {path: each for path, each in zip(commits, reply, strict=True) if each is not None}
-        remove_own_marker(*marker)
+        remove_own_flag(*flag)
         for path in saved_ids:
-            unmark_output(commits[path].spec.path, marker_index)
+            unmark_output(commits[path].spec.path, flag_index)
         content_ids.update(saved_ids)
         report_progress(sum(commits[path].spec.size for path in saved_ids))
 

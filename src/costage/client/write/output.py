@@ -29,7 +29,7 @@ from costage.model.errors import PathExistsError, PathNotFoundError, UsageError
 from costage.model.paths import normalize_path
 from costage.model.records import Output
 from costage.protocol.api.user_api import ABSENT_CONTENT_ID
-from costage.protocol.unfinished_outputs import mark_output, mark_until_saved, remove_own_marker
+from costage.protocol.unfinished_outputs import mark_output, mark_until_saved, remove_own_flag
 
 OUTPUT_MODES = ("wb", "w+b", "wb+", "xb", "x+b", "xb+", "ab", "a+b", "ab+", "r+b", "rb+")
 _FINALIZER_NAME = ".__del__"
@@ -131,7 +131,7 @@ class OutputFile(io.BufferedIOBase):
     def _mark_unsaved(self) -> None:
         if not self._is_marked and not self.closed:
             self._is_marked = True
-            mark_output(self.name, self._uploader.marker_index, self._uploader.marker_id)
+            mark_output(self.name, self._uploader.flag_index, self._uploader.flag_id)
 
     def _modify_spool(self, operation: Callable[[Any], int], argument: Any) -> int:
         self._mark_unsaved()
@@ -170,7 +170,7 @@ class OutputFile(io.BufferedIOBase):
     def _handle_exception(self, error: BaseException) -> None:
         if isinstance(error, Exception):
             self.abort()
-        # These are no errors that the program handles, so the marker stays, and fails a task that exits with 0.
+        # These are no errors that the program handles, so the flag stays, and fails a task that exits with 0.
         elif isinstance(error, GeneratorExit) or (isinstance(error, SystemExit) and not error.code):
             self._discard_with_warning(f"had its `with` block ended by {type(error).__name__}")
         else:
@@ -193,7 +193,7 @@ class OutputFile(io.BufferedIOBase):
             if is_complete:
                 self._spool.raw.close()  # At once, so that a handler's later write raises instead of being lost.
         except PathExistsError:  # Another writer has won an exclusive creation.
-            remove_own_marker(self.name, self._uploader.marker_index, self._uploader.marker_id)
+            remove_own_flag(self.name, self._uploader.flag_index, self._uploader.flag_id)
             raise
         finally:
             self._saving_thread_key = None
@@ -203,7 +203,7 @@ class OutputFile(io.BufferedIOBase):
     def abort(self) -> None:
         """Close the file, and discard what was written since the latest `fsync`."""
         if self._is_marked and not self.closed:
-            remove_own_marker(self.name, self._uploader.marker_index, self._uploader.marker_id)
+            remove_own_flag(self.name, self._uploader.flag_index, self._uploader.flag_id)
         self._discard_spool()
 
     @_serialize_calls
@@ -310,7 +310,7 @@ def upload_file(
         on_progress=on_progress,
         is_staged=is_staged,
     )
-    with open(local_path, "rb") as source, mark_until_saved(uploader.path, uploader.marker_index):
+    with open(local_path, "rb") as source, mark_until_saved(uploader.path, uploader.flag_index):
         status = os.fstat(source.fileno())
         is_complete = not status.st_mode & stat.S_ISVTX
         # A pipe has no size, and a file in /proc reports 0.

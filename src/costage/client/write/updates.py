@@ -18,7 +18,7 @@ from costage.model.records import OpenWriters, Output
 from costage.model.striping.geometry import BLOCK_SIZE
 from costage.protocol.api.upload_api import CheckOutputName
 from costage.protocol.api.user_api import ABSENT_CONTENT_ID, StatPath
-from costage.protocol.unfinished_outputs import is_output_marked, remove_own_marker
+from costage.protocol.unfinished_outputs import is_output_marked, remove_own_flag
 
 _UNKNOWN_WRITERS = OpenWriters((0,))
 
@@ -81,7 +81,7 @@ class UpdateUploader(Uploader):
         A task may append to an output that another task of its attempt has open: that task fails unless it closes it.
         """
         self._started_at = time.monotonic()
-        may_share = is_append and not is_output_marked(self.path, self.marker_index)
+        may_share = is_append and not is_output_marked(self.path, self.flag_index)
         content_id, writers = self._copy_saved_version(target, allow_incomplete=may_share)
         target.flush()
         self.set_base(content_id, target.tell())
@@ -176,7 +176,7 @@ class UpdateUploader(Uploader):
         # A forked process may have extended the local file since its size was taken.
         self._saved_size = self._unconfirmed_size if self.has_diverged else output.size
         if self._requested_completeness:
-            remove_own_marker(self.path, self.marker_index, self.marker_id)
+            remove_own_flag(self.path, self.flag_index, self.flag_id)
 
     def _append_to_saved_version(self, descriptor: int, is_complete: bool) -> Output:
         with tempfile.TemporaryFile(prefix="costage-") as merged:

@@ -42,7 +42,7 @@ from costage.protocol.api.upload_api import (
 from costage.protocol.block.frames import PieceKey
 from costage.protocol.rpc.base import ReplyT, Request
 from costage.protocol.rpc.conditions import Condition
-from costage.protocol.unfinished_outputs import remove_own_marker, unmark_output
+from costage.protocol.unfinished_outputs import remove_own_flag, unmark_output
 from costage.transfer.write.writer import ReplicaWriter
 
 _NOTICE_DELAY = 10.0
@@ -78,9 +78,9 @@ class Uploader:
         self._on_progress = on_progress
         self._is_staged = is_staged
         self._task_index, self._run_index = session.get_task_index(), session.get_run_index()
-        self.marker_index = get_task_index(get_worker_id())
+        self.flag_index = get_task_index(get_worker_id())
         """The task that must finish the output, also if it uses another token than its job's."""
-        self.marker_id = secrets.token_hex(8)
+        self.flag_id = secrets.token_hex(8)
         self._reported_size = 0
         self._started_at = 0.0
         self._has_warned = False
@@ -197,9 +197,9 @@ class Uploader:
         self._committed_output = output
         if output.is_complete:
             if self.expected_content_id is None or self.discards_unread_bytes:
-                unmark_output(output.path, self.marker_index)
+                unmark_output(output.path, self.flag_index)
             else:
-                remove_own_marker(output.path, self.marker_index, self.marker_id)
+                remove_own_flag(output.path, self.flag_index, self.flag_id)
         self._overwrite = True
         if self.expected_content_id is not None:
             self.expected_content_id = output.content_id

@@ -231,14 +231,6 @@ class LocateFiles(Request[Locations], frozen=True):
     """Set if the caller is opening the first path: for how long it can wait for a copy at its site."""
 
 
-class ReportCorruption(Request[None], frozen=True):
-    """Sent to the agent of the server's site, which has the server verify the piece before it believes the report."""
-
-    server: str
-    content_id: int
-    generation: int
-
-
 def get_output_subject(path: str) -> str:
     return f"output {normalize_path(path)}"
 

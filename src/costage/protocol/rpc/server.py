@@ -51,8 +51,8 @@ _HTTP_STATUSES: dict[type, int] = {
 }
 
 
-def get_http_status(error: errors.CostageError, default_status: int = 400) -> int:
-    return next((status for kind, status in _HTTP_STATUSES.items() if isinstance(error, kind)), default_status)
+def get_http_status(error: errors.CostageError) -> int:
+    return next((status for kind, status in _HTTP_STATUSES.items() if isinstance(error, kind)), 400)
 
 
 class RpcServer:

@@ -25,7 +25,7 @@ from costage.model.paths import is_output_path
 from costage.model.processes import raise_descriptor_limit
 from costage.protocol.api.worker_api import NextFiles, RunStart, TaskStart
 from costage.protocol.event_loop import create_event_loop
-from costage.protocol.unfinished_outputs import mark_output, remove_own_marker
+from costage.protocol.unfinished_outputs import mark_output, remove_own_flag
 from costage.worker.inputs.xroot import HOST, RunEnd, WorkerPort
 from costage.worker.metering.tcp_sockets import find_peer_account
 
@@ -87,7 +87,7 @@ class _Worker(Caller):
         mark_output(path, get_task_index(self._id))
 
     def unmark_output(self, path: str) -> None:
-        remove_own_marker(path, get_task_index(self._id))
+        remove_own_flag(path, get_task_index(self._id))
 
 
 def _follow_supervisor(client: Client, workers: dict[int, _Worker], loop: asyncio.AbstractEventLoop) -> None:

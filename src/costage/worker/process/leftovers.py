@@ -74,9 +74,9 @@ def uses_storage(process_id: int, environment: dict[str, str]) -> bool:
     """Return whether the process has a file open on the job's mount, or has read through another interface."""
     if (url := environment.get(URL_VARIABLE)) and _has_xroot_connection(process_id, url):
         return True
-    markers = f"/{MOUNT_PREFIX}", environment.get(COUNTER_DIRECTORY_VARIABLE, "\0")
+    substrings = f"/{MOUNT_PREFIX}", environment.get(COUNTER_DIRECTORY_VARIABLE, "\0")
     paths = (file.path for file in _iterate_open_files(process_id))
-    return waits_for_mount(process_id) or any(marker in path for path in paths for marker in markers)
+    return waits_for_mount(process_id) or any(substring in path for path in paths for substring in substrings)
 
 
 def _get_file_id(status: os.stat_result) -> _FileId:
