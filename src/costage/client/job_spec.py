@@ -193,7 +193,7 @@ def _check_count(option: str, count: int | None) -> int | None:
     if count is None:
         return None
     if not hasattr(count, "__index__") or not 0 < count < 2**31:
-        raise UsageError(f"invalid {option} {count!r}: expected an integer from 1 to {2**31 - 1}")
+        raise UsageError(f"invalid {option} {count!r}: expected a positive 32-bit integer")
     return int(count)
 
 

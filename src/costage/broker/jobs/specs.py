@@ -47,7 +47,7 @@ def validate_spec(spec: JobSpec) -> None:
         ("output size in bytes", spec.output_size or None, 2**60),
     ):
         if value is not None and not 1e-3 <= value <= limit:
-            raise UsageError(f"invalid {name} {value:g}: expected a positive number of at most {limit:g}")
+            raise UsageError(f"invalid {name} {value:.12g}: expected a positive number of at most {limit:.12g}")
     if spec.read_fraction is not None and not 1e-3 <= spec.read_fraction <= 1:
         raise UsageError(f"invalid read fraction {spec.read_fraction:g}: expected a number from 0.001 to 1")
     if spec.files_per_task and (spec.process_count or spec.kind is not JobKind.COMPUTE):
