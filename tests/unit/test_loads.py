@@ -9,6 +9,7 @@ import threading
 import pytest
 
 from costage.blockserver.disk.piece import SLOT_SIZE, PieceFile
+from costage.blockserver.disk.runs import RunTable
 from costage.blockserver.disk.store import PieceStore
 from costage.blockserver.network.session import ConnectionHandler
 from costage.model.errors import AccessDeniedError, IntegrityError
@@ -244,3 +245,31 @@ async def test_merge_reads_only_bytes_that_its_scheduled_read_has_cached(connect
     monkeypatch.setattr(PieceFile, "_read_content", record_read)
     await write_piece(connection, KEY, [create_block(KEY, number) for number in range(20, 40)])
     assert len(read_offsets) > 20 * BLOCK_SIZE / PAGE_SIZE and read_offsets == cached_offsets
+
+
+async def test_client_and_its_decoding_server_release_no_block_that_the_other_still_reads(cluster, monkeypatch):
+    def record_read(runs, now, scan, number, **options):
+        passed_numbers.append(number)
+        return original_record_read(runs, now, scan, number, **options)
+
+    def connect_reader(**claims):
+        return cluster.create_pool(cluster.issue_capability("demo", **claims)).get_connection(cluster.servers["a"])
+
+    passed_numbers, original_record_read = [], RunTable.record_read
+    monkeypatch.setattr(RunTable, "record_read", record_read)
+    monkeypatch.setattr("costage.blockserver.network.loads._DELEGATION_TIMEOUT", 600.0)
+    monkeypatch.setattr("costage.blockserver.disk.runs.HOLD_TIMEOUT", 600.0)
+    client, decoder = connect_reader(), connect_reader(is_delegated=True)
+    grant = cluster.authority.issue_grant("demo", KEY.content_id)
+    await client.send_request(Operation.LOAD, [encode_block_numbers(range(16))], KEY, grant)
+    await read_pages(client, KEY, [(1, 0, 900)], grant)
+    assert passed_numbers == [1]
+    monkeypatch.setattr("costage.blockserver.network.loads._RELEASE_DELAY", 600.0)
+    await read_pages(decoder, KEY, [(2, 0, 900), (4, 0, 900)], grant)
+    await read_pages(client, KEY, [(2, 0, 900), (4, 0, 900)], grant)
+    assert passed_numbers == [1]
+    monkeypatch.setattr("costage.blockserver.network.loads._RELEASE_DELAY", 0.0)
+    await read_pages(client, KEY, [(7, 0, 900)], grant)
+    async with asyncio.timeout(60):
+        while passed_numbers != [1, 7]:
+            await asyncio.sleep(0.01)

@@ -24,6 +24,8 @@ class DiskAccount:
     allowance: TokenBucket | None = None
     """In disk seconds, while the job exceeds its booking."""
     last_turn: int = 0
+    delegated_at: float = -math.inf
+    """When a decoding server last read an operand for it."""
 
     def get_priority(self, now: float) -> int:
         return RequestClass.BEST_EFFORT if self.allowance and self.allowance.ready_time > now else self.base_priority

@@ -1,5 +1,6 @@
 """One connection's use of the disk: its loads, and its reads that find their bytes absent from memory."""
 
+import asyncio
 import functools
 import itertools
 import time
@@ -18,6 +19,8 @@ MAX_LOAD_COUNT = 256
 MAX_SCAN_COUNT = 256
 MAX_SCAN_BLOCK_COUNT = 1024
 MAX_OPERATION_COUNT = 1 << 14
+_RELEASE_DELAY, _DELEGATION_TIMEOUT = 0.05, 3.0
+"""A client and its decoding server read the same blocks at once. The first must not release them for reuse."""
 
 
 class Loader:
@@ -82,11 +85,22 @@ class Loader:
         """`reply` was sent, cancelled or has failed."""
         if operation := self._operations.pop(reply, None):
             self._disk.scheduler.remove_operation(operation)
-        if reply.is_finished and (scans := self._list_scans(reply.key)):
+        if not reply.is_finished:
+            return
+        now, arguments = time.monotonic(), (reply.key, reply.list_block_numbers(), reply.deadline, not reply.extents)
+        if self._is_delegated:
+            self.account.delegated_at = now
+        if now < self.account.delegated_at + _DELEGATION_TIMEOUT:
+            asyncio.get_running_loop().call_later(_RELEASE_DELAY, self._record_read, *arguments)
+        else:
+            self._record_read(*arguments)
+
+    def _record_read(self, key: PieceKey, numbers: list[int], deadline: float, is_whole: bool) -> None:
+        if scans := self._list_scans(key):
             now, runs = time.monotonic(), self._disk.runs
-            for number in reply.list_block_numbers():
-                scan = find_reading_scan(max(now, reply.deadline), scans, number)
-                if scan and runs.record_read(now, scan, number, is_whole=not reply.extents):
+            for number in numbers:
+                scan = find_reading_scan(max(now, deadline), scans, number)
+                if scan and runs.record_read(now, scan, number, is_whole=is_whole):
                     self._disk.schedule_dispatch()
 
     def remove_finished_scans(self) -> None:
