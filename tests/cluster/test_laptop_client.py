@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import sys
 import time
 
 import fsspec
@@ -24,6 +25,22 @@ LAPTOP = "etcd-east"
 NO_SITE = {"COSTAGE_SITE": ""}
 PATH, SIZE = "/data/run/a", 9 * 2**20 + 5
 TLS_ALERT = b"\x15"
+PORTABLE_CLIENT = """
+import os, select, socket, sys, time
+sys.modules["pyeclib"] = None
+for module, names in {
+    os: "O_DIRECT O_PATH fdatasync getxattr posix_fadvise posix_fallocate sched_getaffinity",
+    select: "POLLRDHUP",
+    socket: "TCP_CONGESTION TCP_CORK TCP_INFO TCP_KEEPIDLE TCP_QUICKACK TCP_USER_TIMEOUT TCP_WINDOW_CLAMP",
+    time: "CLOCK_BOOTTIME",
+}.items():
+    for name in names.split():
+        delattr(module, name)
+import costage.model.linux
+costage.model.linux.IS_LINUX = False
+from costage.cli.main import main
+main()
+"""
 
 
 @pytest.fixture(scope="module")
@@ -64,6 +81,25 @@ def test_reads_saves_and_jobs_work_behind_a_firewall(testbed, firewall, tmp_path
     """
     testbed.run_command(LAPTOP, ["bash", "-ec", script], env=NO_SITE, cwd=tmp_path, check=True, timeout=120)
     assert (tmp_path / "joined").read_bytes() == 2 * content
+
+
+def test_client_needs_neither_pyeclib_nor_the_constants_of_linux(testbed, firewall, tmp_path):
+    """This imitates macOS. Linux decodes what that client has encoded, and the reverse."""
+
+    def run_portable_client(*arguments):
+        command = [sys.executable, "-c", PORTABLE_CLIENT, *arguments]
+        testbed.run_command(LAPTOP, command, env=NO_SITE, cwd=tmp_path, check=True, timeout=120)
+
+    run_portable_client("get", PATH, "input")
+    run_portable_client("put", "input", "/outputs/demo/portable")
+    run_portable_client("run", PATH, "--output", "copy", "--", "cp", "input", "copy")
+    for site in ("east", "west"):
+        testbed.faults.kill_process(testbed.list_processes("blockserver", site)[0].name)
+    run_portable_client("get", PATH, "decoded")
+    testbed.run_command("east", ["costage", "get", "/outputs/demo/portable", tmp_path], check=True, timeout=120)
+    assert (
+        (tmp_path / "decoded").read_bytes() == (tmp_path / "portable").read_bytes() == generate_content(PATH, 0, SIZE)
+    )
 
 
 def test_read_outlasts_a_dead_server_and_a_restart_of_the_gateway(testbed, firewall):

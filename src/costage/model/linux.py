@@ -4,8 +4,11 @@ import ctypes
 import mmap
 import os
 import struct
+import sys
 import weakref
 
+IS_LINUX = sys.platform == "linux"
+"""The client also runs on macOS, without ISA-L and without the socket options that tune its speed."""
 TCP_NOTSENT_LOWAT = 25
 _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN = 424, 434
 """The same on all architectures. glibc wraps them only since 2.36."""

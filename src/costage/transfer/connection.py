@@ -14,6 +14,7 @@ import msgspec
 
 from costage.model.config import split_address
 from costage.model.errors import CostageError, IntegrityError, InternalError, ProtocolError
+from costage.model.linux import IS_LINUX
 from costage.model.records import Capability
 from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent, TaggedBlock
 from costage.protocol.auth.capabilities import encode_authentication, select_write_grant
@@ -276,9 +277,8 @@ class BlockConnection:
 
     def set_pacing_rate(self, rate: float) -> None:
         """Make the kernel send at most `rate` bytes a second. This has no effect until the connection is open."""
-        if self._transport is not None and not self._transport.is_closed:
-            value = struct.pack("Q", int(min(rate, 2**63)))
-            self._transport.socket.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, value)
+        if connection := self._get_linux_socket():
+            connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, struct.pack("Q", int(min(rate, 2**63))))
 
     def measure_round_trip(self) -> float:
         """Return the kernel's smoothed round trip, which includes the network's queues, or 0 unless it is open."""
@@ -286,14 +286,17 @@ class BlockConnection:
 
     def measure_data_silence(self) -> float:
         """Return the seconds since the data of a reply last arrived, also below the socket's low-water mark."""
-        if self._remaining_length and self.error is None:
+        if self._remaining_length and self.error is None and IS_LINUX:
             return self._read_tcp_info(_TCP_INFO_SILENCE) / 1e3
         return self._loop.time() - self.data_received_at
 
     def _read_tcp_info(self, field: struct.Struct) -> int:
-        if self._transport is None or self._transport.is_closed:
+        if not (connection := self._get_linux_socket()):
             return 0
-        return int(field.unpack(self._transport.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size))[0])
+        return int(field.unpack(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size))[0])
+
+    def _get_linux_socket(self) -> socket.socket | None:
+        return self._transport.socket if IS_LINUX and self._transport and not self._transport.is_closed else None
 
     def abort(self, reason: str = "closed by the client") -> None:
         """Close the connection, and fail its pending requests with a `ConnectionFailedError` that names `reason`."""
@@ -332,9 +335,9 @@ class BlockConnection:
     def _set_low_water_mark(self, byte_count: int) -> None:
         """Wake up once for the rest of a reply, and not for each of its packets."""
         byte_count = max(byte_count, 1)
-        if byte_count != self._low_water_mark and self._transport is not None and not self._transport.is_closed:
+        if byte_count != self._low_water_mark and (connection := self._get_linux_socket()):
             self._low_water_mark = byte_count
-            self._transport.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
     def _parse_replies(self) -> None:
         """Consume the header buffer. Data that arrived with a header is copied; the rest is received in place."""

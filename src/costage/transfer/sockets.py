@@ -10,6 +10,7 @@ import socket
 import threading
 from typing import Any
 
+from costage.model.linux import IS_LINUX
 from costage.protocol.block.frames import configure_wide_area_socket
 
 
@@ -21,7 +22,7 @@ async def connect_socket(host: str, port: int, *, is_wide_area: bool = False) ->
                 connection = stack.enter_context(socket.socket(family))
                 connection.setblocking(False)
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-                if is_wide_area:
+                if is_wide_area and IS_LINUX:
                     # The handshake then offers the enlarged buffer, which saves a first block over one round trip.
                     configure_wide_area_socket(connection)
                     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, 0)  # It limits the window scale.

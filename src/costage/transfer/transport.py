@@ -13,7 +13,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Protocol
 
 from costage.model.imports import deferred_import_lock
-from costage.model.linux import TCP_NOTSENT_LOWAT
+from costage.model.linux import IS_LINUX, TCP_NOTSENT_LOWAT
 from costage.model.striping.tags import Buffer
 from costage.protocol.auth.tls import MAX_TLS_RECORD_SIZE
 from costage.protocol.block.frames import cork_socket
@@ -57,8 +57,9 @@ async def open_transport(
                     await is_readable.wait()
             finally:
                 loop.remove_reader(connection.fileno())
-        # A write is never cancelled, so the kernel may take a whole block in one call.
-        connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, _MAX_UNSENT_SIZE)
+        if IS_LINUX:
+            # A write is never cancelled, so the kernel may take a whole block in one call.
+            connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, _MAX_UNSENT_SIZE)
         return Transport(connection, tls_socket, receiver)
     except BaseException:
         connection.close()

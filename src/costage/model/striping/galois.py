@@ -1,14 +1,18 @@
-"""Arithmetic in GF(2^8) by ISA-L, which pyeclib's wheel contains. pyeclib's own API copies and frames every block."""
+"""Arithmetic in GF(2^8) by ISA-L, which pyeclib's wheel contains. pyeclib's own API copies and frames every block.
+
+That wheel exists only for Linux. Elsewhere `bytes.translate` multiplies the buffers.
+"""
 
 import ctypes
 import functools
+import itertools
 from collections.abc import Sequence
 from pathlib import Path
 
-import pyeclib
-
+from costage.model.linux import IS_LINUX
 from costage.model.striping.tags import Buffer
 
+_POLYNOMIAL = 0x11D
 _TABLE_SIZE = 32
 """Bytes for each coefficient."""
 
@@ -24,28 +28,39 @@ class _BufferView(ctypes.Structure):
 
 
 def _load_library() -> ctypes.PyDLL:
+    import pyeclib
+
     directory = Path(pyeclib.__file__).parent.with_name("pyeclib.libs")
     if (path := next(directory.glob("libisal*"), None)) is None:
         raise ImportError(f"{directory} has no libisal: install pyeclib from its binary wheel")
     # PyDLL keeps the GIL. A call takes a fraction of a millisecond, and regaining the GIL can take five.
-    library = ctypes.PyDLL(str(path))
-    library.gf_mul.restype = library.gf_inv.restype = ctypes.c_ubyte
-    return library
+    return ctypes.PyDLL(str(path))
 
 
-_library = _load_library()
+_library = _load_library() if IS_LINUX else None
+_POWERS = list(itertools.accumulate(range(254), lambda power, _: power << 1 ^ _POLYNOMIAL * (power >> 7), initial=1))
+_LOGARITHMS = {power: exponent for exponent, power in enumerate(_POWERS)}
 
 
 def multiply_elements(first: int, second: int) -> int:
-    return int(_library.gf_mul(first, second))
+    return first and second and _POWERS[(_LOGARITHMS[first] + _LOGARITHMS[second]) % len(_POWERS)]
 
 
 def invert_element(element: int) -> int:
-    return int(_library.gf_inv(element))
+    return element and _POWERS[-_LOGARITHMS[element]]
+
+
+def _combine_portably(row: bytes, operands: Sequence[memoryview], length: int) -> bytearray:
+    total = 0
+    for coefficient, operand in zip(row, operands, strict=True):
+        products = bytes(multiply_elements(coefficient, element) for element in range(256))
+        total ^= int.from_bytes(bytes(operand[:length]).translate(products), "little")
+    return bytearray(total.to_bytes(length, "little"))
 
 
 @functools.lru_cache(4096)
 def _build_tables(matrix: tuple[bytes, ...]) -> ctypes.Array[ctypes.c_char]:
+    assert _library
     tables = ctypes.create_string_buffer(_TABLE_SIZE * len(matrix) * len(matrix[0]))
     _library.ec_init_tables(len(matrix[0]), len(matrix), b"".join(matrix), tables)
     return tables
@@ -66,6 +81,8 @@ def combine_buffers(matrix: tuple[bytes, ...], buffers: Sequence[Buffer], length
     if not buffers or {len(row) for row in matrix} != {len(buffers)}:
         raise ValueError(f"each row of matrix {matrix} needs one coefficient for each of {len(buffers)} buffers")
     operands = [memoryview(each if len(each) >= length else bytes(each).ljust(length, b"\0")) for each in buffers]
+    if _library is None:
+        return [_combine_portably(row, operands, length) for row in matrix]
     results = [bytearray(length) for _ in matrix]
     _library.ec_encode_data(
         length, len(operands), len(matrix), _build_tables(matrix), _list_addresses(operands), _list_addresses(results)

@@ -19,7 +19,7 @@ from costage.model.errors import (
     ProtocolError,
     UnavailableError,
 )
-from costage.model.linux import TCP_NOTSENT_LOWAT
+from costage.model.linux import IS_LINUX, TCP_NOTSENT_LOWAT
 from costage.model.striping.geometry import BLOCK_SIZE, MAX_DATA_COUNT, MAX_PARITY_COUNT, PAGE_SIZE
 from costage.model.striping.tags import TAGS_SIZE, Buffer, Extent
 
@@ -207,6 +207,8 @@ def encode_connection_error(error: CostageError) -> bytes:
 
 def configure_wide_area_socket(connection: socket.socket) -> None:
     """Prepare either end of a connection between sites."""
+    if not IS_LINUX:
+        return
     # Bytes that wait in the process, not in the kernel, can still be cancelled.
     connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MIN_UNSENT_LIMIT)
     # Autotuning takes seconds to open a new connection's window. A high SO_RCVLOWAT makes Linux enlarge the buffer at
@@ -221,7 +223,7 @@ def configure_wide_area_socket(connection: socket.socket) -> None:
 @contextlib.contextmanager
 def cork_socket(connection: socket.socket, is_needed: bool = True) -> Iterator[None]:
     """Fill the packets of several sends. OpenSSL would otherwise send one for each record, at twice the system time."""
-    if is_needed:
+    if is_needed := is_needed and IS_LINUX:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
     try:
         yield

@@ -17,6 +17,7 @@ import msgspec
 from costage.model import errors
 from costage.model.errors import CostageError, ProtocolError
 from costage.model.identity import Identity
+from costage.model.linux import IS_LINUX
 from costage.model.versions import Release, find_required_version
 from costage.protocol.rpc.conditions import Condition, Revision
 
@@ -129,7 +130,8 @@ def set_acknowledgement_timeout(connection: socket.socket | None) -> None:
     """Detect a partition from the missing TCP acknowledgement, long before a slow request's timeout."""
     if connection is None:
         raise ConnectionResetError("the connection is closed")
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(CONNECT_TIMEOUT * 1000))
+    if IS_LINUX:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(CONNECT_TIMEOUT * 1000))
 
 
 def choose_request_id() -> str:

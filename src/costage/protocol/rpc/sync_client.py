@@ -13,6 +13,7 @@ import msgspec
 
 from costage.model.config import split_address
 from costage.model.errors import UnavailableError
+from costage.model.linux import IS_LINUX
 from costage.protocol.auth.tls import create_client_context
 from costage.protocol.rpc import base as rpc_base
 from costage.protocol.rpc.base import CONNECT_TIMEOUT, ReplyT, Request
@@ -98,4 +99,4 @@ class RpcClient:
 
 def get_boot_time() -> float:
     """Unlike `time.monotonic`, this clock advances while the machine is suspended."""
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
+    return time.clock_gettime(time.CLOCK_BOOTTIME if IS_LINUX else time.CLOCK_MONOTONIC)
