@@ -70,6 +70,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [job-environments](job-environments.md) | Job environments |
 | [job-inputs](job-inputs.md) | Secondary datasets, dependencies and exclusions |
 | [jobs-without-files](jobs-without-files.md) | `--tasks`, `costage reserve` and Dask workers as jobs |
+| [laptop-client](laptop-client.md) | The gateway as a relay of block connections; wheels for macOS |
 | [large-inputs](large-inputs.md) | User commands on large inputs |
 | [layout](layout.md) | The package layout |
 | [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |

@@ -104,3 +104,92 @@ The gateway then submits a new job for the remaining files before it cancels the
 
 The client blocks, so a wait of hours for tape would hold a thread long after its HTTP client has gone. A cold GET
 waits in a long poll of 5 s instead, and opens the file only once it is on disk.
+
+## The rules at commit 6b7a550a
+
+### Files
+
+| Method | Behaviour |
+| --- | --- |
+| `GET` | Whole files, single ranges and up to 1,024 ranges as `multipart/byteranges`. A cold file is recalled while the request waits. A directory gives an HTML index. |
+| `HEAD`, `PROPFIND` | Never recall. `Depth` is 0 or 1. A listing of 10,000 entries or more is streamed, and a failure aborts its connection. |
+| `PUT` | The 201 is the acknowledgement: the output is on disk at two sites. It replaces an existing output, unless the request has `If-None-Match: *`. A short body, or one that contradicts `Digest`, `Repr-Digest` or `Content-MD5`, saves nothing. |
+| `DELETE`, `MOVE`, `COPY` | Work on a directory file by file, and never delete other files at the destination. `Overwrite: F` is honored. An incomplete output stays incomplete. |
+| `MKCOL` | Only checks the name: a directory exists while it has a file below it. |
+
+Replies carry the stored checksum as `Digest` and `Repr-Digest`; no other algorithm is computed. `ETag` works with
+`If-Match`, `If-None-Match` and `If-Range`. Use it when you read ranges of an output that may be replaced.
+`PUT`, `DELETE`, `MOVE` and `COPY` honor `If-Match`, `If-None-Match` and `If-Unmodified-Since`, and
+check them atomically with the change. For a directory, the date is checked for each file; a file that is replaced during the request
+stops it with 412, after the earlier files have been processed. A rename advances `Last-Modified`. WebDAV's `If` header is refused with 400.
+`Costage-Complete: false` marks an output that was not closed.
+Its `GET`, and the listing, copy or move of an unfinished job's directory, get [409 unless requested](../docs/tasks.md#partial-results).
+
+A change is committed only while its client waits for the reply. After a second of silence or another change of the name, the gateway tests the
+connection with `100 Continue`, or for HTTP/1.0 with a TCP keepalive probe.
+A client that leaves during the commit gets no reply, so its outcome is unknown. A URL with a fragment is refused: write `#` in a name as `%23`.
+
+### Third-party copies
+
+A `COPY` with a `Source` header, as from FTS or `gfal-copy --copy-mode pull`, saves a file from an HTTPS server in the gateway's `copy_sources`.
+Each redirect must stay in that list. The source gets the `TransferHeader` lines, never the caller's token. Its certificate must come from the
+system's authorities, the cluster's, or those in `$X509_CERT_DIR` (by default `/etc/grid-security/certificates`). The body of the 202 has progress markers, and its last line,
+`success: Created`, is the acknowledgement. A short file or a wrong digest saves nothing. Another source, and push mode, get 501.
+
+### `root://`
+
+```sh
+export X509_CERT_FILE=ca.pem BEARER_TOKEN_FILE=~/costage.token   # the file's mode must be 600
+xrdcp root://gateway.east.example.org:8443//data/run1/a.root .   # `costage whoami` prints this URL
+```
+
+The gateway requires TLS and a token, so XRootD 5 or later. `roots://` also makes the client refuse an impostor without TLS. In a job,
+[`{urls}`](../docs/tasks.md#root-urls) needs neither.
+
+| Request | Behaviour |
+| --- | --- |
+| Reads, vector reads | A vector read fetches only its ranges. A cold file is recalled, and outlasts the stream timeout. For a recall of over 30 minutes, raise `XRD_REQUESTTIMEOUT`. |
+| Writes | The reply to `close` is the acknowledgement, and `sync` saves an incomplete version. A failed write, a lost connection, or a `close` below the size in `oss.asize`, which `xrdcp` sends, discards the rest. After a lost connection, a client can replace outputs, but not update them. |
+| `xrdfs` | `ls`, `stat`, `mv`, `rm`, `truncate`, `mkdir`, `rmdir`, `query checksum`, and `prepare`, which prints the id of a staging job. |
+| Not supported | Third-party copies, extended attributes, `chmod`, and reads of incomplete outputs. |
+
+A reader of an output stays with its version, or fails. For a name with `?` or `#`, percent-encode the path and put `/%` before it.
+
+### Errors
+
+The body names the path and the cause. A failure after the first byte closes the connection before `Content-Length` is
+reached. During an outage a read waits for as long as its client does.
+
+| Status | Cause |
+| --- | --- |
+| 400 | An invalid path, range, digest or body; a header above 8 KB. |
+| 401, 403 | The token is missing or expired; it does not cover the path. |
+| 404 | No such file or stage request. |
+| 408 | A `PUT` body stalled for 60 s. |
+| 409 | The path is a directory, or the input of an unfinished job. |
+| 413 | A quota, the free spool space, or 4 MiB of JSON is exceeded. |
+| 502 | The file is corrupt on tape. |
+| 503, 504 | A change was not acknowledged in time. It may still have taken effect. |
+
+### Jobs
+
+A program may skip a file that it cannot read. So with a job's token, a read that fails, or that its client abandons after
+waiting more than 1 s for data, fails its task with `read_error`. A save, move or copy that fails for another
+reason than a precondition or a missing source fails it with `output_failed`, unless the task then saves or deletes that path; a refusal by the quota
+is final. A task also fails if one of its gateways was down,
+restarted, or unreachable for 10 s while it ran, even if it repeated its requests. In an outage of 1.5 to 10 s, it fails only if it
+closes a connection that has been silent for 1 s. A timeout of the handshake always fails it.
+A task's gateways are:
+
+- those that have received a read or a `PUT` of its job, also in an earlier attempt at the same site;
+- those whose address is in the command, in a file that the command names, or in the environment;
+- those to which it has held a connection for 0.4 s;
+- if it has read `$BEARER_TOKEN_FILE`, those that meanwhile refused a connection of any program on its host;
+- without any other, and if the task read nothing through another interface, those of its own site.
+
+A job's first read or `PUT` at a gateway waits for the agent of the job's site. The supervisor sees connections through Linux's
+`sock_diag`, so not those through a proxy or from another network namespace. A task that names a gateway or has read its token file,
+and sends that gateway no request, also fails if a program on its host meanwhile rejects the certificate with a TLS alert.
+
+A reservation of `reserve()` fails if a gateway that has served it is restarted, or is unreachable at the release. It has no
+supervisor, so its program must handle the errors of other requests that reach no gateway.
