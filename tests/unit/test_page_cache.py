@@ -1,8 +1,13 @@
 """The queue of pages that a mount stores, and its requester, on a local directory."""
 
+import fcntl
+import mmap
+import os
+
 import psutil
 import pytest
 
+from costage.access.mount import page_requester
 from costage.access.mount.page_cache import PageCache
 from costage.client.read.scan import MAX_MEAN_GAP, Scan
 from costage.model.striping.geometry import BLOCK_SIZE, PAGE_SIZE
@@ -61,3 +66,16 @@ def test_pinned_pages_stay_mapped_until_their_release(cache, tmp_path):
     wait_until(lambda: get_mapped_size() == BLOCK_COUNT * BLOCK_SIZE - 3 * PAGE_SIZE)
     sink.unpin_blocks()
     wait_until(lambda: not get_mapped_size())
+
+
+def test_requester_ends_a_batch_with_a_request_that_no_cached_page_can_answer(monkeypatch):
+    def record_flags(descriptor, command, flags):
+        calls.append(("flags", flags))
+
+    calls = []
+    monkeypatch.setattr(os, "posix_fadvise", lambda _, offset, length, advice: calls.append((advice, offset)))
+    monkeypatch.setattr(fcntl, "fcntl", record_flags)
+    monkeypatch.setattr(os, "preadv", lambda _, buffers, offset: calls.append(("read", offset, len(buffers[0]))))
+    page_requester._request_ranges(-1, [(PAGE_SIZE, PAGE_SIZE), (BLOCK_SIZE, PAGE_SIZE)])
+    requests = [(os.POSIX_FADV_WILLNEED, offset) for offset in (PAGE_SIZE, BLOCK_SIZE)]
+    assert calls[-4:] == [*requests, ("flags", os.O_DIRECT), ("read", PAGE_SIZE, mmap.PAGESIZE)]

@@ -6,6 +6,7 @@ It imports only the standard library, so it starts in 20 ms.
 """
 
 import contextlib
+import fcntl
 import json
 import mmap
 import os
@@ -18,20 +19,22 @@ PageRequest = tuple[str, Ranges, Ranges, int | None, list[int]]
 
 _REQUEST_SIZE = 1 << 18
 """The kernel reads no more for one POSIX_FADV_WILLNEED."""
+_PAGE_BUFFER = mmap.mmap(-1, mmap.PAGESIZE)
 
 
 def _request_ranges(descriptor: int, ranges: Ranges) -> None:
     # The first doubles the limit of a request, and the second turns the kernel's own read-ahead off.
     for advice in (os.POSIX_FADV_SEQUENTIAL, os.POSIX_FADV_RANDOM):
         os.posix_fadvise(descriptor, 0, 0, advice)
-    last_offsets = []
     for offset, length in ranges:
         for start in range(offset, end := offset + length, _REQUEST_SIZE):
             os.posix_fadvise(descriptor, start, min(end - start, _REQUEST_SIZE), os.POSIX_FADV_WILLNEED)
-            last_offsets.append(min(start + _REQUEST_SIZE, end) - 1)
-    # The mount keeps the ranges only until the answer, and may complete their requests in any order.
-    for offset in reversed(last_offsets):
-        os.pread(descriptor, 1, offset)
+    if ranges:
+        # The mount keeps the ranges only until the answer. It serves requests in order, and a direct read always
+        # makes one, while a cached page would say nothing about the requests for its neighbors.
+        with contextlib.suppress(OSError):
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+            os.preadv(descriptor, [_PAGE_BUFFER], ranges[0][0])
 
 
 def _pin_ranges(descriptor: int, ranges: Ranges) -> list[mmap.mmap]:
