@@ -21,6 +21,27 @@ TIMING_MODULES = {
     "tests/unit/test_starvation.py",
 }
 """These assert upper limits of real time, or need a worker to hold its rate for long."""
+LONG_MODULES = [
+    "tests/cluster/test_upgrade.py",
+    "tests/cluster/test_mount_sharing.py",
+    "tests/cluster/test_whole_results.py",
+    "tests/cluster/test_restore.py",
+    "tests/cluster/test_htcondor.py",
+    "tests/cluster/test_tape_backends.py",
+    "tests/cluster/test_reservations.py",
+    "tests/cluster/test_read_availability.py",
+    "tests/cluster/test_tape_faults.py",
+    "tests/cluster/test_compute_backends.py",
+    "tests/cluster/test_old_disks.py",
+    "tests/cluster/test_catalog_import.py",
+    "tests/cluster/test_salvage.py",
+    "tests/cluster/test_pickled_trees.py",
+    "tests/cluster/test_reruns.py",
+    "tests/cluster/test_waiting.py",
+    "tests/history/test_random_faults.py",
+    "tests/cluster/test_rate_replacement.py",
+]
+"""The longest first. One that started late would end minutes after all others of its phase."""
 CPU_BOUND_DIRECTORIES = ("tests/simulation/", "tests/unit/scheduler/")
 
 
@@ -29,8 +50,10 @@ def get_module_name(item):
 
 
 def get_start_order(item):
-    """Large modules with a testbed start first, and tests that may run in any process fill the end."""
+    """Long, then large modules with a testbed start first, and tests that may run in any process fill the end."""
     name = get_module_name(item)
+    if name in LONG_MODULES:
+        return -1, LONG_MODULES.index(name)
     if name.startswith(CPU_BOUND_DIRECTORIES):
         return 2, 0
     return int(name.startswith("tests/unit/")), -item.path.stat().st_size
@@ -38,8 +61,8 @@ def get_start_order(item):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
-    if missing_names := [name for name in TIMING_MODULES if not (config.rootpath / name).exists()]:
-        raise pytest.UsageError(f"TIMING_MODULES names missing files: {missing_names}")
+    if missing_names := [name for name in (*TIMING_MODULES, *LONG_MODULES) if not (config.rootpath / name).exists()]:
+        raise pytest.UsageError(f"TIMING_MODULES or LONG_MODULES names missing files: {missing_names}")
     items.sort(key=lambda item: (*get_start_order(item), get_module_name(item)))
     for item in items:
         name = get_module_name(item)
