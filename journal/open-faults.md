@@ -63,8 +63,8 @@ Models found these by reading, or saw them once. None has been tried.
 - One read of a replaced output never ended, after disks at both of its sites were lost 16 s apart.
 - A rename of a file that another mount has open for appending once left the target incomplete, and recreated an empty source.
 - After the restore of a backup without the [log archive](log-archive.md), the retry of a job that completed since can repeat an append.
-- `test_replaced_open_output_is_repaired_and_survives_a_restore` failed once on overloaded cores: a piece was not rebuilt in 60 s. It then passed 18 of 18 runs with three cores each.
-- `test_deployment` failed once on overloaded cores, when all its agents refused connections.
+- With four testbeds on two shared cores, [no etcd member answered for two minutes](test-scheduling.md#five-that-were-the-tests). Timeouts that cause new TLS handshakes may sustain such an overload.
+- After the loss of all control state during the repair of an output, `admin status` can ask for a salvage although no output is missing.
 - `costage logs` may wait on the stopped agent of a closed site.
 
 ## Checks
