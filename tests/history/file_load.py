@@ -307,7 +307,7 @@ class FileLoad:
         time.sleep(ARCHIVE_INTERVAL)
         name = self._create_version(generator)
         # The content of an archive file follows from its path.
-        path, destination = f"{OUTPUT_DIRECTORY}/archived/{name}", f"{ARCHIVED_DIRECTORY}/{name}"
+        path, destination = f"{OUTPUT_DIRECTORY}/archived.{name}", f"{ARCHIVED_DIRECTORY}/{name}"
         if not self._write_output(path, destination, self._choose_interface(generator)):
             return
         with self._recorder.record_operation("archive", path=path, destination=destination) as result:

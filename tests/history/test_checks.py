@@ -708,3 +708,14 @@ def test_reservation_that_a_replay_fails_is_refused(history, reason_code, is_vio
     add_control_loss(history, 20, 28)
     history.add_status(30, "failed", reason_code=reason_code)
     assert ("unexpected_reserve_error" in history.find_rules()) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("interface", "kind", "is_violation"), [("xroot", "kill", False), ("xroot", "pause", True), ("https", "kill", True)]
+)
+def test_xroot_client_repeats_a_removal_after_a_lost_connection(history, interface, kind, is_violation):
+    history.add_write("a-1000", 1)
+    history.add_fault(kind, 4, 6, "gateway-east")
+    history.add_event("remove", 3, 7, path=OUTPUT, interface=interface, error="FileNotFoundError")
+    history.add_output_read(None, 10)
+    assert ("missing_output" in history.find_rules()) == is_violation

@@ -34,10 +34,17 @@ def _list_moves_aside(history):
     return moves
 
 
+def _is_refused(history, change):
+    """XRootD's client repeats a removal after a lost connection, so its first request may have taken effect."""
+    if (change.kind, change.interface) == ("remove", "xroot") and history.has_lost_gateway(change):
+        return False
+    return change.error in ("PathExistsError", "FileNotFoundError")
+
+
 def list_changes(history):
     """Return the writes and removals of each path. The state `completed` acknowledges the matches of `--output`."""
     changes = history.list_events("write", "remove", "rename", "archive") + _list_moves_aside(history)
-    changes = [each for each in changes if each.error not in ("PathExistsError", "FileNotFoundError")]
+    changes = [each for each in changes if not _is_refused(history, each)]
     changes += [Event(each, path=each.old_path, version=None) for each in changes if each.kind == "rename"]
     for outputs in group_by(history.list_events("job_output"), "path").values():
         for output in outputs:

@@ -102,6 +102,9 @@ class History:
         first_time = self.process_events[event.process][0].start
         return min((fault.start for fault in faults if (fault.applied_at or fault.end) > first_time), default=math.inf)
 
+    def has_lost_gateway(self, event):
+        return bool(self.list_faults(event.start, event.end, ("kill", "rollback"), f"gateway-{event.site}"))
+
     def has_lost_host(self, event):
         """Return whether the caller's own host failed. A worker's directory and token are on its agent's disk."""
         worker = self.workers.get(event.process)
@@ -110,7 +113,7 @@ class History:
             if self.list_faults(worker.start - LAUNCH_TIME, event.end, ("erase", "rollback"), agent):
                 return True
         is_disconnected = event.error == "GatewayError" and not event.message[:3].isdecimal()
-        if is_disconnected and self.list_faults(event.start, event.end, ("kill", "rollback"), f"gateway-{event.site}"):
+        if is_disconnected and self.has_lost_gateway(event):
             return True  # An HTTP client has to repeat a request whose connection broke.
         return self.find_kill_time(event) <= event.end
 
