@@ -45,3 +45,14 @@ def test_totals_of_a_new_or_restarted_server_are_not_taken_for_recent_use():
     tracker.record_status(build_status(1000), build_status(1, "second"))
     tracker.start_round(1, PLANS)
     assert (tracker.disk_loads, tracker.writing_disk_count) == ({}, 0)
+
+
+@pytest.mark.parametrize(("server_count", "expected_counts"), [(4, {2: 1.0}), (5, {})])
+def test_excess_disk_time_is_limited_only_if_other_jobs_may_need_it(server_count, expected_counts):
+    """Job 3 uses none of its booking, which still counts: the jobs hold 3.5 disks."""
+    tracker = UsageTracker("east")
+    for now in range(100, 110):
+        limits = tracker.start_round(now, PLANS)
+        for index in range(server_count):
+            tracker.record_status(build_status(now), build_status(now + (index < 2)))
+    assert limits.disk_counts == expected_counts

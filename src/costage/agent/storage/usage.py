@@ -11,6 +11,8 @@ from costage.protocol.block.management import JobLimits, JobUsage, ServerStatus
 AVERAGING_TIME = 4.0
 """Longer than a sequential worker takes for a run, whose disk time comes at once."""
 _TOLERANCE = 1.05
+_CONTENDED_FRACTION = 0.8
+"""Of a site's disk time. Below it no job's excess delays another job, and the broker books it once it is measured."""
 _NO_USAGE = JobUsage(0.0, 0)
 
 
@@ -19,6 +21,7 @@ class _Round:
     start_time: float
     jobs: dict[int, JobUsage] = field(default_factory=dict)
     writing_time: float = 0.0
+    server_count: int = 0
 
     def add_usage(self, job_id: int, disk_time: float, sent_size: int) -> None:
         usage = self.jobs.get(job_id, _NO_USAGE)
@@ -46,6 +49,7 @@ class UsageTracker:
     def record_status(self, previous: ServerStatus | None, status: ServerStatus) -> None:
         if previous is None or previous.inventory_id != status.inventory_id:
             return
+        self._rounds[-1].server_count += 1
         self._rounds[-1].writing_time += status.writing_time - previous.writing_time
         for job_id, (disk_time, sent_size) in status.job_usage.items():
             # A server forgets an idle job, whose totals then restart.
@@ -64,9 +68,12 @@ class UsageTracker:
         self.disk_loads, loads = _compute_loads(now, rounds[-1:]), _compute_loads(now, rounds)
         self.writing_disk_count = sum(each.writing_time / (now - rounds[0].start_time) for each in rounds)
         limits = JobLimits({}, {})
-        for job_id in loads.keys() & plans.keys():
+        booked_counts = {key: plans[key].disk_counts.get(self._site, 0) for key in loads.keys() & plans.keys()}
+        used_count = sum(max(load.disk_count, booked_counts.get(key, 0)) for key, load in loads.items())
+        is_contended = used_count > _CONTENDED_FRACTION * max((each.server_count for each in rounds), default=0)
+        for job_id, disk_count in booked_counts.items():
             load, plan = loads[job_id], plans[job_id]
-            if 0 < (disk_count := plan.disk_counts.get(self._site, 0)) < load.disk_count / _TOLERANCE:
+            if is_contended and 0 < disk_count < load.disk_count / _TOLERANCE:
                 limits.disk_counts[job_id] = disk_count
             if 0 < (rate := plan.link_factor * sum(plan.source_rates.values())) < load.sent_rate / _TOLERANCE:
                 limits.rates[job_id] = rate
