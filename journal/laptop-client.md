@@ -25,6 +25,22 @@ Such a client starts a direct connection, and every 0.1 s one to a further gatew
 completed TLS handshake wins. That needs no state, so a laptop can change networks, and it treats dropped packets, refusals, private names and a paused gateway alike.
 It costs each relayed connection 0.1 s, and a far client some handshakes that it then abandons.
 
+## Figures
+
+Single runs on three cores of a loaded machine, which also ran the testbed.
+
+| Case | Direct | Relayed |
+| --- | --- | --- |
+| `get` of 200 MB from the gateway's site | 0.6 s | 0.9 s; 1.9 s from a site 30 ms behind it |
+| `put` of 9 MB over links of 0.6 MB/s and 60 ms, with an MTU of 1,500 | 20 s, on two links | 39 s, on one |
+| `get` of that file | 17 s | 36 s |
+
+A save sends both copies and their parity, 24 MB here. The `get` moved 19 to 22 MB: probably the reader takes a slow link for slow servers, and repeats requests.
+With the testbed's default MTU of 60 kB, that `put` did not end in 80 s on either route.
+
+The forwarder used to pass a request on in parts of 256 kB. A server sends no keepalive while a block makes no progress, so a connection below 43 kB/s would time
+out in each part. It now passes on whatever has arrived.
+
 ## macOS
 
 Without ISA-L, `bytes.translate` and an XOR of integers take 26 ms for the parity of 8 MiB, which is above a laptop's network rate. Linux's socket options only tune

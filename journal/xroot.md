@@ -28,6 +28,9 @@ HTTPS, at up to twice XRootD's time. A 182-line spike had shown that the client 
   session may not update. The price is that it cannot update any output until it has disconnected again.
 - The client compares even an IP address only with a certificate's DNS names, and refuses a token file that others can read. fsspec-xrootd cannot parse a
   configuration reply that ends with a null byte.
+- **A copy from standard input cannot be checked.** It announces no size. After a read error, `xrdcp` 5.9.2 sends the same `close` as after success, also with
+  `--posc`. It then exits without waiting, so the gateway discarded all three such outputs, but only by a race. A pipe's failed writer is a plain end of file: `xrdcp`
+  exits with 0, and the output is saved. The manual says so.
 
 ## Speed
 

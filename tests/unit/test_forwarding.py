@@ -10,8 +10,9 @@ import uvloop
 
 from costage.model.errors import AccessDeniedError, AuthenticationError, UnavailableError
 from costage.protocol.auth import tls
-from costage.protocol.block.frames import PieceKey
-from costage.transfer import connection, detour
+from costage.protocol.block.frames import Operation, PieceKey, encode_request_header
+from costage.transfer import connection, detour, tunnel
+from costage.transfer.channel import Channel
 from costage.transfer.pool import ConnectionPool
 from tests.block_servers import BlockServers, create_block, read_block, write_piece
 
@@ -73,3 +74,21 @@ def test_forwarding_gives_no_further_access(tmp_path, monkeypatch, target_name, 
 
     with pytest.raises(error_type, match=message):
         uvloop.run(read_without_grant())
+
+
+def test_partial_request_is_forwarded_at_once():
+    """The target would otherwise see no progress of a slow writer, and let it time out."""
+
+    async def forward_partial_request():
+        with contextlib.ExitStack() as stack:
+            listener, channels = stack.enter_context(socket.create_server(("127.0.0.1", 0))), []
+            for _ in range(2):
+                channels += Channel(socket.create_connection(listener.getsockname())), Channel(listener.accept()[0])
+            for channel in channels:
+                stack.callback(channel.close)
+            task = asyncio.create_task(tunnel._copy_requests(channels[1], channels[2]))
+            stack.callback(task.cancel)
+            await channels[0].send_all(message := encode_request_header(Operation.MANAGE, 1000, 1) + b"start")
+            assert await asyncio.wait_for(channels[3].receive(len(message)), 10) == message
+
+    uvloop.run(forward_partial_request())

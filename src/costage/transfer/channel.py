@@ -76,7 +76,10 @@ class Channel:
                 await is_writable.wait()
 
     async def receive_some(self, target: memoryview) -> int:
-        """Return how many bytes, one at least, have arrived in `target`. Do not mix it with the other methods."""
+        """Return how many bytes, one at least, have arrived in `target`."""
+        if count := min(len(target), len(self._buffered)):
+            await self.receive_into(target[:count])
+            return count
         while True:
             await self._wait_readable()
             with contextlib.suppress(BlockingIOError):

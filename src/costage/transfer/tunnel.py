@@ -61,12 +61,16 @@ class Forwarder:
 
 
 async def _copy_requests(client: Channel, target: Channel) -> None:
+    """Bytes leave as they arrive, because the target sends a slow writer no keepalive while none of them does."""
+    buffer = memoryview(bytearray(_BUFFER_SIZE))
     with contextlib.suppress(EOFError, OSError, ProtocolError):
         # A second FORWARD ends the connection, so no client can build a loop.
         while (header := await client.receive(REQUEST_HEADER.size))[0] != Operation.FORWARD:
             await target.send_all(header)
-            for remaining_length in range(decode_request_header(header).body_length, 0, -_BUFFER_SIZE):
-                await target.send_all(await client.receive(min(remaining_length, _BUFFER_SIZE)))
+            remaining_length = decode_request_header(header).body_length
+            while remaining_length:
+                remaining_length -= (count := await client.receive_some(buffer[:remaining_length]))
+                await target.send_all(buffer[:count])
 
 
 async def _copy_replies(target: Channel, client: Channel) -> None:
