@@ -103,7 +103,10 @@ def test_command_runs_once_for_each_group_of_files(testbed, tmp_path):
     testbed.run_function(
         "east", lambda: check_result(submit_tasks(SUM_SCRIPT, tmp_path, files_per_task=5, workers=99).id, 5)
     )
-    for arguments, message in [(["--processes", "1"], "omit --processes"), (["--files-per-task", "0"], "from 1 to")]:
+    for arguments, message in [
+        (["--processes", "1"], "omit --processes"),
+        (["--files-per-task", "0"], "expected a positive 32-bit integer"),
+    ]:
         result = testbed.run_command("east", ["costage", "submit", *options, *arguments, "--", "true"])
         assert result.returncode == 2 and message in result.stderr
 
