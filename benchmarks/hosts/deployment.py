@@ -7,12 +7,14 @@ of it at the same path.
 import getpass
 import itertools
 import os
+import tomllib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+import tomli_w
 from msgspec.structs import asdict, replace
 
 from costage.model.config import (
@@ -108,7 +110,7 @@ def create_deployment(
     config = _assign_hosts(config, hosts, data_directory, first_port)
     validate_config(config)
     layout.root.mkdir(parents=True)
-    layout.config.write_text(format_toml(config))
+    layout.config.write_text(tomli_w.dumps(tomllib.loads(format_toml(config)) | topology.config_overrides))
     save_topology(layout, topology)
     pki.create_security_directory(layout.security, pki.list_hosts(config))
     write_tokens(layout, topology, partial(TokenIssuer(layout.security).issue_token, lifetime=_TOKEN_LIFETIME))
