@@ -8,6 +8,7 @@ from collections.abc import Coroutine
 from typing import Any, TypeVar
 
 from costage.client.interrupts import Event
+from costage.model.imports import deferred_import_lock
 from costage.protocol.event_loop import create_event_loop
 
 _ResultT = TypeVar("_ResultT")
@@ -25,7 +26,11 @@ class _ExitGuard:
         if (loop := _loops.get(os.getpid())) is not None:
             is_suspended = threading.Event()
             loop.call_soon_threadsafe(_suspend_thread, is_suspended)
-            is_suspended.wait(_SUSPENSION_TIMEOUT)
+            if not is_suspended.wait(_SUSPENSION_TIMEOUT):
+                # Finalization aborts the process if a thread is initializing cryptography's Rust extension.
+                with deferred_import_lock:
+                    pass
+                is_suspended.wait(_SUSPENSION_TIMEOUT)
 
 
 def _suspend_thread(is_suspended: threading.Event) -> None:
