@@ -58,6 +58,10 @@ class Testbed:
         self.config_path = self._layout.config
         self.faults = Faults(self._layout)
 
+    def __reduce__(self) -> tuple[type[Self], tuple[Path]]:
+        """A function for `start_function` may refer to the testbed, whose `tape` has an open database."""
+        return type(self), (self.directory,)
+
     @classmethod
     def start(
         cls, directory: str | Path, topology: Topology | None = None, *, shaped: bool = True, detached: bool = False
