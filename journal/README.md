@@ -76,6 +76,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [limit-rows](limit-rows.md) | Which limits of the guarantees are bugs |
 | [limits-and-contradictions](limits-and-contradictions.md) | The verdict on each limit and contradiction of release 0.2.0 |
 | [log-archive](log-archive.md) | Archiving the control log on block servers |
+| [lost-loads](lost-loads.md) | Loads that did not serve their reads |
 | [makespan](makespan.md) | The makespan at full rate, and standstills of a full cache |
 | [makespan-attribution](makespan-attribution.md) | Why a real run is slower than its simulation |
 | [missed-faults](missed-faults.md) | What the random checks missed |

@@ -31,3 +31,17 @@ Concurrent commits took up to 4.6 s each. Scheduled, one took 0.15 to 0.3 s for 
 
 The next step is to append a repair's blocks to the piece in place, through the run buffers. The index then needs a place that the append does not overwrite,
 and a crash must not expose uncommitted blocks. With that, the prototype's reads are worth restoring.
+
+## A merge passed over each run twice
+
+Scheduled merges had lowered the rate with 15 disks from 43 to 45 MB/s to 38 or 39. On one modelled disk, a merged run took 0.32 s where a read and a write take 0.19.
+The scheduled read left out the page of each block's tags, and the merge then read those 16 pages one by one, which takes as long as the run.
+
+| Five runs on one disk | Disk time, s |
+| --- | --- |
+| Before | 1.75, 1.71 |
+| **The read includes the tags** | 1.13 |
+| Also, only the last run syncs the index | 1.05; not kept, because a power failure between runs would cost a scan of the piece |
+
+The benchmark with 15 disks then gave 41 and 43 MB/s on a busy machine, with readers waiting 1.4%. A destination disk is still always busy: of 30 s, its readers take 12.5,
+merges 10.5, the first write 4 and operands 3.3. So the append in place remains the only way to the target.

@@ -36,6 +36,13 @@ The simulated makespan of seeds 1 to 10 went from 331 to 334 s, which is within 
 Seed 1 on 14 cores of a busy machine kept 18 jobs on rate, as before. Its job 23 needs 1.9 GB/s by itself, which exceeds the new capacity, and still waited 23%.
 Only evening out those files helps such a job, for instance by restriping them.
 
+The real read-ahead and disk schedulers on a virtual clock do show it. These are the slowest worker's waits on 20 disks, beside a slow disk and staging, as means of four seeds:
+
+| Span of the scans | Even layout | After a disk's loss |
+| --- | --- | --- |
+| 2.3 GB/s, which the even layout admits | 3.0% | 6.4% |
+| 1.8 GB/s, which the uneven one admits | 2.6% | 2.5% |
+
 ## The rules at commit 6b7a550a
 
 A scan costs the disks its span: its rate divided by the fraction that it reads. Jobs that cost over 1.5 times a sequential reader, or
