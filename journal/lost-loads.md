@@ -19,6 +19,22 @@ but cost 0.12 CPU-s for each GB of span, and marks streamed pages as active.
 
 The kernel of the test machine pages out cold memory by itself (DAMON). That probably explains the pages that [vanished although memory was free](scan-waits.md#what-failed).
 
+## The main benchmark
+
+Seed 1 with tracing, one run each on the same busy cores. **The noise exceeds these differences,** and the last row also has other changes of the scheduler.
+
+| Version | On rate, of 26 | Of the bound | Makespan, s | Demoted runs |
+| --- | --- | --- | --- | --- |
+| 6b7a550a | 21 | 40.6% | 372 | 348 |
+| The first change | 19 | 32.6% | 400 | 595 |
+| All five, dabd5ad1 | 23 | 43.3% | 369 | 12 |
+
+Two of the last run's three misses were tasks at a site with 64 slots a disk while one of its hosts rebooted. The third scans 1.9 GB/s by itself at a site that has lost a disk.
+Seed 3 had 16 jobs on rate with the first three changes, and showed the fifth cause.
+
+The processes of the last run took, in CPU-s for 188 GB: mounts and their requesters 330, movers 250, the benchmark's workers 240, and the busiest of the 40 block servers 40 each.
+That adds nothing to [the earlier profiles](block-cpu.md), and no change here aims at CPU time.
+
 ## Wrong guesses
 
 - Four sequential jobs of seed 108 were thought to miss on the congested link. That fault is on the link from the archive, which no worker reads over. The traced
@@ -30,4 +46,5 @@ The kernel of the test machine pages out cold memory by itself (DAMON). That pro
 - A server answers a load from the page cache, and may evict the blocks before their read. It happens to files that have just been staged, and was a quarter of the waits of one job with API tasks.
   Loading such blocks into slots anyway would slow down readers of files in memory, which we did not measure.
 - A mount that misses a file's last holes counts too few bytes, so the broker books its job at up to twice its cost.
+- A task that starts while a host is silent finds that out by itself, server by server. Its first request took up to 1 s, and the failover reads operands that it has just released.
 - The first request of a remote task takes 0.1 to 0.5 s.
