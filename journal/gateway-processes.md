@@ -31,6 +31,10 @@ A cache of outputs' entries by time would serve a replaced one. Instead, a reque
 with the load. The open file is keyed by token and content id. A `stat` can succeed after a share has ended, if the token has another scope on the path,
 so a file that is readable only through a share is opened for each request.
 
+Those batches were for one path. With 32 processes and 20 files, most would have one request, so the single agent probably set the idle machine's 2,965 reads a second
+from outputs, against 10,167 from archive files. A batch now has all paths of a token. It waits at most 50 ms for its predecessor, which a recent change can delay.
+Alternately on three loaded cores, outputs went from 747 and 624 reads a second to 819 and 1,084, which is the rate of archive files there (659 to 1,017).
+
 ## Bulk requests and copies
 
 `StatPaths` answers 10,000 paths in 0.7 s, or 1.5 s if they are missing. That was near the 2 s after which a client tries the next agent, so it gets 6 s.

@@ -45,3 +45,22 @@ HTTPS, at up to twice XRootD's time. A 182-line spike had shown that the client 
 Single runs vary by 15%. In a trace of the first case, the server took 0.2 s of 2.0 s: 10 ms for each 7.5 MB of a vector read, twice that for the first
 two, and 2 ms for each of a file's four small reads. Sending the elements without joining them changed nothing measurable. ROOT waits for each vector read, so
 what remains is the library's receive and verification in one thread. Fetching the next cluster ahead would hide it, but would transfer bytes that nobody asked for.
+
+### Overlapping the parts of a reply
+
+A later trace showed one vector read of 25 MB for each file, whose parts of 8 MB were read, encrypted and sent in turn. Now a thread reads the next 4 MB during each
+send, the chunks of an element are not joined, and the gateway corks its TLS records. Together these took that read through the gateway from 67 to 54 and 60 ms
+(medians of 20; XRootD without TLS: 31 ms). They were not measured apart, and the gateway's CPU time did not fall: about 1.7 ms a MB, of which no function has a seventh.
+
+The benchmark with `--repeats 3`, on three cores that it shared with other work (load average 95 to 130 on 32 cores):
+
+| Analysis | XRootD | In a job | Through the gateway, with TLS |
+| --- | --- | --- | --- |
+| TChain, 2 of 11 branches | 2.54 s | 1.08 | 1.13 |
+| TChain, all branches | 8.03 s | 1.09 | 1.11 |
+| RDataFrame, 4 threads | 2.64 s (2.59 to 4.53) | 1.27 | 1.57 |
+
+So the target of 1.1 is missed there. Four threads on three cores pay for all the CPU time of the servers too. The next step is to have several parts in flight.
+
+That run took 322 s, and the default of 5 repeats needs about 8 minutes, since each of its 48 runs also starts ROOT for 5 s. That explains an earlier timeout at 420 s.
+No run hung. The benchmark now flushes its output after each analysis.
