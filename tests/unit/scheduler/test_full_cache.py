@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from costage.model.identity import Identity
 from costage.model.jobs import JobKind, RevokePolicy
 from costage.model.records import Replica, ReplicaState
+from costage.model.shares import split_shares
 from costage.mover.scheduler import DriveScheduler
 from costage.protocol.api.admin_api import SetJobPriority
 from costage.protocol.api.job_api import CancelJob
@@ -365,3 +366,17 @@ def test_file_that_was_written_without_spare_parity_survives_a_failed_disk_in_it
         model.core.context.set_replica_state(model.state.files.get_replica(file_id, "east"), ReplicaState.DAMAGED)
     model.advance_until(lambda: model.core.scheduler.index.sealed[list(file_ids)].all())
     assert model.summarize_tape().amplification == 1
+
+
+def test_job_that_exceeds_its_site_completes_the_shares_that_are_mostly_there(create_model):
+    sites = (*ONE_CACHE_SITES, Site("west", 20, (Server(count=5, capacity=2 * 10**9),)))
+    model = create_model({"a": 120}, sites=sites, default_link=LinkConditions(rate=500e6))
+    model.run_job("/data/a", kind=JobKind.STAGE, site="west")
+    shares = split_shares([1] * 120, [1] * 20)
+    # The link carries nine workers, eleven shares each lack one file, and the other files fill east.
+    kept_ids = [file_id for share in shares[9:] for file_id in share[1:]]
+    other_ids = [share[index] for index in range(3) for share in shares[:9]][:22]
+    model.run_job(tuple(f"/data/a/{file_id:04d}" for file_id in kept_ids + other_ids), kind=JobKind.STAGE)
+    replicas = [model.state.files.get_replica(file_id, "east") for file_id in kept_ids]
+    model.wait_for_state(model.submit("/data/a", worker_count=20, rate=50e6), "running", timeout=120)
+    assert replicas == [model.state.files.get_replica(file_id, "east") for file_id in kept_ids]

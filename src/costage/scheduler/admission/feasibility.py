@@ -129,7 +129,9 @@ class FeasibilityCheck:
     def _place_in_empty_cache(self, job_input: JobInput, site: str, has_pins: bool) -> Proposal | None:
         return next(self.iterate_idle_plans(job_input, site, has_pins), None)
 
-    def iterate_idle_plans(self, job_input: JobInput, site: str, has_pins: bool = True) -> Iterator[Proposal]:
+    def iterate_idle_plans(
+        self, job_input: JobInput, site: str, has_pins: bool = True, preferred: SiteMasks | None = None
+    ) -> Iterator[Proposal]:
         """Yield the plans that fit empty servers. Each leaves a larger margin than the previous one."""
         if (job := job_input.job).has_empty_input:
             yield Proposal(job_input, site, np.zeros(0, self._index.mask_type), {})
@@ -151,7 +153,7 @@ class FeasibilityCheck:
             plan = (
                 self._placer.place_tasks(window, _select_required_files(job_input), *limits)
                 if job_input.job.spec.files_per_task
-                else self._placer.place_files(job_input, site, *limits)
+                else self._placer.place_files(job_input, site, *limits, preferred)
             )
             if plan and plan.uses and all(self._fits_empty_site(plan, name, has_pins) for name in plan.uses):
                 yield plan

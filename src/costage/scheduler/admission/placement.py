@@ -55,10 +55,19 @@ class Placer:
                     yield source, budgets[source]
 
     def place_files(
-        self, job_input: JobInput, site: str, held: SiteMasks, get_budget: SiteLimit, get_reader_limit: SiteLimit
+        self,
+        job_input: JobInput,
+        site: str,
+        held: SiteMasks,
+        get_budget: SiteLimit,
+        get_reader_limit: SiteLimit,
+        preferred: SiteMasks | None = None,
     ) -> Proposal | None:
-        """Return a proposal for the whole dataset, or None."""
-        arguments = job_input, site, held, get_budget, get_reader_limit
+        """Return a proposal for the whole dataset, or None.
+
+        A site that cannot take all shares takes those of which `preferred`, or else `held`, has the most there.
+        """
+        arguments = job_input, site, held, get_budget, get_reader_limit, held if preferred is None else preferred
         # A local first file hides the round trips of a worker's start, but whole local shares need less of a link.
         proposal = self._place_shares(*arguments, job_input.is_read_later)
         if proposal is None and job_input.is_read_later.any():
@@ -72,6 +81,7 @@ class Placer:
         held: SiteMasks,
         get_budget: SiteLimit,
         get_reader_limit: SiteLimit,
+        preferred: SiteMasks,
         is_copied_last: Booleans,
     ) -> Proposal | None:
         sources = np.zeros_like(held)
@@ -84,7 +94,10 @@ class Placer:
             footprints = self._cache.compute_footprints(source, job_input.sizes[indexes]) * (held[indexes] & bit == 0)
             if footprints.sum() > max(budget, 0):
                 # Files without a copy go first, and shares stay whole.
-                order = np.lexsort([key[indexes] for key in (job_input.process_indexes, is_copied_last, held > 0)])
+                shares, sizes = job_input.process_indexes, job_input.sizes + 1
+                missing_sizes = np.bincount(shares, sizes * (preferred & bit == 0))[shares]
+                keys = shares, missing_sizes / np.bincount(shares, sizes)[shares], is_copied_last, held > 0
+                order = np.lexsort([key[indexes] for key in keys])
                 indexes = indexes[order][footprints[order].cumsum() <= budget]
             sources[indexes] = bit
             if sources.all():

@@ -391,6 +391,10 @@ class PlanningRound:
             plan = next(
                 (each for each in self._feasibility.list_idle_plans(plan.job_input) if each.site == plan.site), plan
             )
+        elif not plan.is_local:
+            # The plan for empty caches ignores where the files are, so full sites would have to exchange most of them.
+            present = self._index.sealed[plan.job_input.file_ids] | self._index.incomplete[plan.job_input.file_ids]
+            plan = next(self._feasibility.iterate_idle_plans(plan.job_input, plan.site, preferred=present), plan)
         if not space.claim_space(now, plan):
             return
         space.gather_files(now, plan)
