@@ -380,3 +380,18 @@ def test_job_that_exceeds_its_site_completes_the_shares_that_are_mostly_there(cr
     replicas = [model.state.files.get_replica(file_id, "east") for file_id in kept_ids]
     model.wait_for_state(model.submit("/data/a", worker_count=20, rate=50e6), "running", timeout=120)
     assert replicas == [model.state.files.get_replica(file_id, "east") for file_id in kept_ids]
+
+
+def test_new_leader_keeps_the_spool_files_without_spare_parity_of_a_queued_job(create_model):
+    model = create_model({"a": 6, "small": 1}, sites=ONE_CACHE_SITES, tape=Tape(drives=1), recall_window=86400)
+    model.wait_for_state(model.submit("/data/small", worker_count=20, runtime=100), "running")
+    model.sites["east"].stopped_servers = {"server-east-0"}
+    model.submit("/data/small", worker_count=20, runtime=100)
+    job_id = model.submit("/data/a", worker_count=20)
+    model.run_job("/data/a", kind=JobKind.STAGE)
+    model.advance(3)
+    model.restart_broker()
+    # The mover's report precedes the new leader's first round.
+    orders = model.call(model.drives["mover-0"].build_report(model.now))
+    assert model.get_job(job_id).state == "queued"
+    assert orders.kept_file_ids == set(model.state.jobs[job_id].file_ids)

@@ -105,7 +105,7 @@ class RecallDispatcher:
         margin = max(max((queue.max_file_size for queue in tape.list_queues()), default=0) - passing_size, 0)
         ordered_sizes = {order.file.file_id: order.file.size for order in reply.orders}
         kept_ids, tape.unprotected_sizes[report.mover] = self._spool_copies.select_files(
-            report.mover, ordered_sizes, margin
+            now, report.mover, ordered_sizes, margin
         )
         return replace(reply, unsealed_file_ids=unsealed_ids, kept_file_ids=kept_ids)
 

@@ -6,7 +6,7 @@ until this class omits them, or a fault takes them.
 
 import numpy as np
 
-from costage.broker.context import BrokerContext
+from costage.broker.context import SILENCE_TIMEOUT, BrokerContext
 from costage.protocol.api.mover_api import MoverReport
 from costage.scheduler.cache.eviction import EvictionOrder
 from costage.scheduler.cache.replica_index import ReplicaColumns
@@ -42,10 +42,12 @@ class SpoolCopies:
         # The error may be that of a full disk.
         self._capacities[report.mover] = 0 if report.drive_error else report.spool_capacity or 0
 
-    def select_files(self, mover: str, ordered_sizes: dict[int, int], margin: int) -> tuple[frozenset[int], int]:
+    def select_files(
+        self, now: float, mover: str, ordered_sizes: dict[int, int], margin: int
+    ) -> tuple[frozenset[int], int]:
         """Release the files that no job needs, and those whose space the mover's orders and `margin` need.
 
-        Return the kept files, and the size of those that stay although orders need their space.
+        Return the kept files, and the size of those that stay for repairs although orders need their space.
         """
         index, file_ids = self._index, np.array(self._file_ids.get(mover, ()), np.int64)
         if not len(file_ids):
@@ -56,19 +58,25 @@ class SpoolCopies:
         is_useful &= ~is_pinned | (urgencies < self._order.get_urgencies(file_ids))
         # Such a file also stays after the loss of its replica, until the mover has the order to deliver it again.
         is_unprotected = np.isin(file_ids, self._unprotected_ids[mover]) & ~np.isin(file_ids, list(ordered_sizes))
-        is_unprotected &= (urgencies > 0) | is_pinned
+        # A new leader has no urgencies until its first round.
+        is_unprotected &= (urgencies > 0) | is_pinned | (index.waiting_counts[file_ids] > 0)
         # A file that is needed soon stays in its cache anyway.
         order = np.lexsort((urgencies, ~is_unprotected))
         order = order[(is_useful | is_unprotected)[order]][:MAX_KEPT_FILE_COUNT]
         file_ids, capacity = file_ids[order], self._capacities[mover]
         total_sizes = index.sizes[file_ids].cumsum()
         max_size = min(capacity * _MAX_UNPROTECTED_FRACTION, capacity - max([margin, *ordered_sizes.values()]))
-        is_reserved = is_unprotected[order] & (total_sizes <= max_size) & self._has_pending_repairs()
+        # The broker learns of a silent server only some time after the first delivery that lacks its pieces.
+        is_recent = index.retention_ends[file_ids] > now + self._context.config.recall_window - 3 * SILENCE_TIMEOUT
+        has_repairs = self._may_have_pending_repairs(now)
+        is_reserved = is_unprotected[order] & (total_sizes <= max_size) & (is_recent | has_repairs)
         fits = total_sizes <= capacity - margin - sum(ordered_sizes.values())
         self._set_files(mover, file_ids[fits | is_reserved].tolist())
-        return frozenset(self._file_ids[mover]), int(total_sizes[is_reserved].max(initial=0))
+        return frozenset(self._file_ids[mover]), int(total_sizes[is_reserved].max(initial=0)) * has_repairs
 
-    def _has_pending_repairs(self) -> bool:
+    def _may_have_pending_repairs(self, now: float) -> bool:
+        if now < self._context.started_at + SILENCE_TIMEOUT:
+            return True
         servers, reports = self._context.servers, self._context.agent_reports.values()
         return bool(servers.unavailable - servers.lost) or any(report.pending_repair_count for report in reports)
 
