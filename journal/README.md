@@ -48,6 +48,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [divided-fills](divided-fills.md) | A fill of one large file |
 | [etcd-voting](etcd-voting.md) | An etcd member's vote after a restart |
 | [failure-domains](failure-domains.md) | Failure domains and the second parity block |
+| [figures-before-0.4](figures-before-0.4.md) | The figures before release 0.4.0, with their conditions |
 | [fills-and-space](fills-and-space.md) | Slow fills and a full cache |
 | [first-use](first-use.md) | First use |
 | [fsspec](fsspec.md) | Keeping the promises through fsspec |
@@ -114,6 +115,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [recovery](recovery.md) | The search for outputs, which the log archive has replaced |
 | [recovery-quorum](recovery-quorum.md) | Witnesses, confirmed copies and excluded servers, in place of two delays |
 | [redundancy](redundancy.md) | Restoring redundancy |
+| [release-figures](release-figures.md) | Every run for release 0.4.0, and where the time goes |
 | [reported-finds](reported-finds.md) | Reported finds that are still open |
 | [restriping](restriping.md) | Draining a server whose rows have no spare |
 | [review](review.md) | Review against external sources |

@@ -63,7 +63,7 @@ contended host, three runs gave 31 to 37%, with 57 to 65% of the jobs on-rate an
 
 ## Against 5a6df19
 
-The same method, with new seeds. `docs/performance.md` has the summary. A run without faults used the fourth group of 8 cores,
+The same method, with new seeds. `figures-before-0.4.md` has the summary. A run without faults used the fourth group of 8 cores,
 beside 5a6df19's runs only. The virtual CPUs waited 25, 4 and 5 s for the host during the baseline's runs, and 86, 43 and 4 s
 during 5a6df19's. No run reached its timeout.
 

@@ -1,6 +1,6 @@
 # The release at full rate, and each stage's roofline
 
-`docs/performance.md` has the results. The release ran with the newer testbed and benchmarks, alternately with XCache:
+`figures-before-0.4.md` has the results. The release ran with the newer testbed and benchmarks, alternately with XCache:
 
 ```sh
 git checkout 8d81a88
@@ -60,7 +60,7 @@ At 2bafa52, add `benchmarks/simulation/release.py` of 74cb5cd, give `RemoveOutpu
 | Mounts | 19, 17, 15 | 17, 18, 16 | 18, 17, 12 |
 | Of the bound | 8.1, 4.5, 1.8% | 31, 39, 43% | 25, 14, 27% |
 
-So the simulation flatters the release, also in [its week](../docs/performance.md#the-simulated-week).
+So the simulation flatters the release, also in [its week](figures-before-0.4.md#the-simulated-week).
 
 ## First runs after the rewrite
 

@@ -46,7 +46,7 @@ one path, the locks of stage requests and each user's request limit. The gateway
 threads, since OpenSSL and `send` release the GIL, and reads each batch while it encrypts the previous one. Together these
 took four readers of 500 MB each from 1.89 to 2.02 s to 1.48 to 1.59 s, on 8 cores of an idle 32-core virtual machine, which
 also ran the clients and the block servers. One stream went from 1.19 to 1.32 s a GB to 1.37 to 1.44 s, for the loopback
-reason above. These runs, which are also those of docs/performance.md, precede the 256 KiB writes.
+reason above. These runs, which are also those of `figures-before-0.4.md`, precede the 256 KiB writes.
 
 ## A newer OpenSSL, straight into the socket
 

@@ -45,7 +45,7 @@ It stays: the medians are 62% and 37% lower. The goodput benchmarks were not run
 ## Cost of the 0.3.0 fixes
 
 Release 0.2.0 (ed2c651) and commit c17953c ran alternately on A, three times each: `control.small_output`, and `goodput` with faults and seed 101.
-With the fixes, a small save reserved its space; [Saves](../docs/performance.md#saves) has its present cost. The main benchmark shows no clear change.
+With the fixes, a small save reserved its space; [Saves](figures-before-0.4.md#saves) has its later cost. The main benchmark shows no clear change.
 
 | Quantity | Target | 0.2.0 | With the fixes |
 | --- | --- | --- | --- |
