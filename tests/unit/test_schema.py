@@ -14,8 +14,7 @@ def test_source_adds_only_what_it_declares():
     assert release == versions.RELEASE, schema.__doc__
     additions = {name for each, names in versions.ADDITIONS.items() if each > version for name in names}
     violations = schema.list_violations(lines, schema.describe_source(), additions)
-    # The upgrade from 0.3.0 stops the cluster, so the snapshot binds from the next release on.
-    assert not violations or release == "0.3.0", schema.__doc__
+    assert not violations, schema.__doc__
 
 
 def describe_record(*fields, members="a", variants=("Old",)):

@@ -9,7 +9,7 @@ import enum
 
 import msgspec
 
-RELEASE = "0.3.0"
+RELEASE = "0.4.0"
 BASE_VERSION = 3
 """That of a state without a `ClusterVersion` record. Releases before this version cannot run beside another."""
 ADDITIONS: dict[int, frozenset[str]] = {BASE_VERSION: frozenset()}
