@@ -131,7 +131,7 @@ class PageCacheProbe:
     def __init__(self, descriptor: int, size: int) -> None:
         arguments = ctypes.c_size_t(size), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_int64(0)
         self._address = call_libc("mmap", None, *arguments)
-        weakref.finalize(self, _munmap, self._address, size)
+        weakref.finalize(self, _munmap, self._address, size).atexit = False
 
     def is_cached(self, offset: int, length: int) -> bool:
         padding = offset % mmap.PAGESIZE

@@ -79,7 +79,7 @@ class SpoolReader:
         try:
             for path in (paths.data, paths.tags):
                 self._descriptors.append(os.open(path, os.O_RDONLY))
-                weakref.finalize(self, os.close, self._descriptors[-1])
+                weakref.finalize(self, os.close, self._descriptors[-1]).atexit = False
         except FileNotFoundError as error:
             raise SpoolDamagedError(f"the spool file of {file.path} is missing: {error}") from None
 

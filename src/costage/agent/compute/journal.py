@@ -67,7 +67,7 @@ class JournalWriter:
         self.size = size
         self._has_failed = False
         self._descriptor = os.open(path, os.O_WRONLY | os.O_DSYNC)
-        weakref.finalize(self, os.close, self._descriptor)
+        weakref.finalize(self, os.close, self._descriptor).atexit = False
         os.ftruncate(self._descriptor, size)
         os.fdatasync(self._descriptor)
 

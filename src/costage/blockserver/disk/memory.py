@@ -47,7 +47,7 @@ class MemoryBudget:
     def __init__(self, disk: Disk, memory_share: float = math.inf) -> None:
         self._disk = disk
         self._descriptor = os.open("/proc/self/statm", os.O_RDONLY)
-        weakref.finalize(self, os.close, self._descriptor)
+        weakref.finalize(self, os.close, self._descriptor).atexit = False
         run_memory = disk.runs.slot_count * SLOT_SIZE
         heap_size = min(_BASE_SIZE + _HEAP_FRACTION * run_memory, _MAX_HEAP_SIZE)
         self.max_size = int(min(run_memory + heap_size, _MAX_SHARE_FRACTION * memory_share))

@@ -19,7 +19,7 @@ class FileSource:
     def __init__(self, descriptor: int, path: str) -> None:
         # A straggler's blocks are sent after the acknowledgement, when the caller may have closed its descriptor.
         self._descriptor = os.dup(descriptor)
-        weakref.finalize(self, os.close, self._descriptor)
+        weakref.finalize(self, os.close, self._descriptor).atexit = False
         self._path = path
         self.size = os.fstat(descriptor).st_size
         self._tags: dict[tuple[int, int], bytes] = {}
