@@ -121,6 +121,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [review](review.md) | Review against external sources |
 | [rolling-upgrades](rolling-upgrades.md) | Cluster versions, the schema snapshot, and a directory for each release |
 | [run-timing](run-timing.md) | When a run is loaded |
+| [saves-and-spare-parity](saves-and-spare-parity.md) | Saves at full sites, and files without spare parity |
 | [scan-admission](scan-admission.md) | Booking the span of scans |
 | [scan-failover](scan-failover.md) | Scans beside slow disks, lost hosts and repairs |
 | [scan-waits](scan-waits.md) | Where a scan's waiting went |

@@ -13,7 +13,7 @@
 | Whole searches | 0.224 s | 7.07 s | 1.7 s |
 | Slices | 0.221 s | 0.271 s | 3.9 s |
 
-Still on the loop: searches of `/outputs`, whose names can change between two slices; the patterns of `retry --exclude`; and the work for each match, of
+Still on the loop: the patterns of `retry --exclude`, and the work for each match, of
 which a glob has at most 300,000. Batches of 1,024 rows instead of 4,096 would shorten the longest slice, but take over 100 queries for a recursive glob.
 
 ## A million files
@@ -49,3 +49,11 @@ the broker answered nothing for 30 s. After it, the submission took 3.8 s and th
 
 Two first versions stalled a job whose dataset was ten times the cache. One kept protecting the files of finished tasks. In the other, a new leader selected tasks without those whose recalls were under way.
 The agent's launch record still has every path.
+
+## Outputs
+
+A search of `/outputs` now runs in slices too. A change of any output below the patterns' common literal prefix outdates it, so its result is that of one moment.
+An outdated search starts again twice, and then runs without a pause. Patching the result with the changes would need a second implementation of globs and searched directories.
+
+For a glob with 50,000 matches among 100,000 outputs in the control state, 0.52 s of CPU time moved into slices of at most 4 ms. The checks of the matches took 0.54 s, and remain one step.
+They depend on the identity and on the jobs' states, so they cannot be kept.
