@@ -14,7 +14,10 @@ because its longest module (480 s) started last, and 254 seeds of the simulator 
   No test turned out to depend on its predecessor's faults. Slow disks and degraded links are not reset.
 - The longest modules start first, then the others with a testbed, the largest file first. Simulations go to any process, and fill the end.
   By file size alone, a replay of measured durations on 24 processes took 444 s (a real run: 452 s), and with that list 381 s.
-- `.ci/check-install` runs one check for every 16 cores. All five at once would need about 45 GB of disk.
+  **The one real run with the list showed no gain**: 475 s, and 198 s for the timing phase (before: 188 s). The replay ignores that tests slow each other down,
+  and that xdist gives a second module at once to a process whose first has fewer than three tests.
+- `.ci/check-install` runs one check for every 16 cores. All five at once would need about 45 GB of disk. It then took about 3 minutes instead of 6,
+  with a shorter demo (34 s instead of 43 s), and `.ci/run` took 14 min 41 s instead of 16 min 40 s.
 
 The browser test of the status page once timed out while it waited for a running job's chart. I infer that its paced reader was
 revoked on the loaded machine; that was not reproduced. It is among those modules.
