@@ -719,6 +719,14 @@ def test_retry_moves_a_file_aside_that_a_user_has_updated_under_an_earlier_relea
     assert list_names(model) == ["earlier-attempts/1/0/1/rows"]
 
 
+def test_retry_does_not_repeat_an_append_if_an_earlier_release_recorded_only_the_last_task(model):
+    append_as_tasks(attempt := Attempt(model), "rows", 1, 0)
+    model.core.context.apply(replace(model.state.outputs[f"{ROOT}/rows"], task_runs=()))
+    model.core.context.apply(replace(model.state.job_statuses[1], appending_tasks=b""))
+    with pytest.raises(TaskOverwriteError, match="count twice"):
+        append_as_tasks(attempt.retry_tasks(1), "rows", 1)
+
+
 def test_retry_does_not_repeat_an_append_of_an_unknown_task_after_another_writer(model):
     append_as_tasks(attempt := Attempt(model), "rows", None)
     append_as_tasks(call_as_user(attempt), "rows", None)

@@ -43,7 +43,9 @@ def _build_run(state: ClusterState, writer: Identity | Output, task_index: int |
 
 
 def _list_runs(state: ClusterState, output: Output) -> tuple[TaskRuns, ...]:
-    return output.task_runs or (_build_run(state, output, output.task_index, output.saved_at),)
+    # Release 0.2 recorded only the last of several tasks.
+    task_index = None if output.has_several_writers else output.task_index
+    return output.task_runs or (_build_run(state, output, task_index, output.saved_at),)
 
 
 def _is_earlier_attempt(state: ClusterState, run: TaskRuns, attempt: int) -> bool:
