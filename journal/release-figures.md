@@ -20,3 +20,61 @@ Each series ran on a fresh virtual machine with 32 AMD EPYC cores and 128 GiB, w
 | 6b7a550a | 112 | 53.6% | 311; 177 s | 24 | 162 | 12 | 13.5 | 30 |
 
 The first six alternated. On seed 108, both commits repeated one recall within its window. The last three are a series of their own.
+
+## Where the time went at 6b7a550a
+
+The least time is that of tape: the distinct bytes at 400 MB/s, and one mount for each of six cartridges. Each cell gives the time at which half, 90% and all had ended.
+
+| Phase, s | Seed 110 | 111 | 112 |
+| --- | --- | --- | --- |
+| Recalls | 163, 241, 271 | 141, 232, 253 | 148, 246, 259 |
+| Job starts | 139, 344, 376 | 83, 253, 267 | 91, 251, 274 |
+| Workers | 227, 364, 406 | 172, 266, 301 | 164, 268, 310 |
+| Jobs | 299, 377, 407 | 221, 290, 302 | 203, 284, 311 |
+| The drive: streaming; mounts and seeks; after the last read | 155; 75; 135 | 152; 79; 49 | 147; 91; 51 |
+| A slot at east: used; empty for staging; for tape | 146; 127; 30 | 129; 69; 35 | 144; 86; 22 |
+
+Of the ten jobs that missed their rate, six were mounted scans (7 to 34%), three API scans (5 to 6%) and one a remote sequential reader (8%).
+
+## The other benchmarks at f87627ea
+
+One run each, one after another, at the default size unless stated. Several had never run at that size since the rewrite, and the small sizes had hidden the worst results.
+
+| Command | Result | Stolen s |
+| --- | --- | --- |
+| `goodput --scale small-files`, seeds 701 to 703 side by side on ten cores each | 46.2, 44.4, 43.8% of the bound; 49, 45, 51 of 60 on rate; none revoked; 176, 143, 163 s | 4 |
+| The same at 0f0e256 | 20.8, 24.5, 26.0%; 31, 35, 35 on rate; 7, 3, 9 revoked; 230, 190, 180 s. **Void as a comparison**, because of the stolen time. | 1,706 |
+| `goodput --scale steady --seed 101 --jobs-per-hour 624 --timeout 420` | **Fails**: 48 of 52 on rate, with a p95 turnaround of 58 s. The four are mounted scans that waited 5 to 22%, beside disks at 81 to 98%. No lower rate was run. | 142 |
+| `goodput --scale cold-job --seed 101` | 138 s, 1.15 times the tape time. The drive streamed for 111 s, mounted for 10 s, and was idle for the last 17 s. | 0 |
+| `disks sequential --systems costage` | **132 MB/s** a disk, with the disks 95% busy, 1.23 disk bytes a byte and 8.2 MB a seek | 67, with the next two |
+| `disks cpu` | 1.77 s a GB: servers 0.85, clients 0.92 | |
+| `disks outputs` | 434 MB/s, 69.4% of the limit. Writers logged `sealed replica ... lacks a piece: [Errno 9] Bad file descriptor` at least four times. | |
+| `disks random` | 25 workers were admitted, and the slowest waited **87.3%** beside a slow disk and **87.6%** beside a paused server. The disks were 88 to 91% busy, at 0.6 to 0.7 MB a seek. | 81 |
+| `greedy_readers --greedy-readers 200 --duration 15` | Sequential and sparse: 0.90 and 1.52% on the same servers, 2.23 and 1.74% on the same link | 39, with the next two |
+| `first_byte` | 0.27 to 0.34 s, median 0.30 s | |
+| `control.failover --repeats 1` | 3.15, 3.27 and 3.14 s after a kill, a pause and a site's loss; longest read 9 ms | |
+| `pilots --tasks-per-worker 4` | 10,000 tasks at once, 490 a second, with the agent at 1.05 cores. The last pilot started after 21 s, and a job ended up to 3.8 s after its last task. | 2, with the next |
+| `pilots.slurm_start --repeats 3` | Plain array 1.24, 0.53, 1.07 s; tasks 1.55, 1.26, 1.36 s; with a mount 2.71, 2.42, 2.49 s; shares 1.84, 1.29, 1.34 s | |
+
+The slowest worker's wait with a slow disk, a slow interface and a host down:
+
+| | `disks waiting` (18 s stolen) | `disks remote`, four workers (36 s stolen) |
+| --- | --- | --- |
+| Sequential, API | 4.9, 7.8, 9.2% of 26 workers | 1.4, 1.6, 3.8% |
+| Sequential, mount | 7.7, 9.1, 8.5% | 3.0, 2.1, 3.6% |
+| Sparse, API | 2.5, 4.4, 3.4% of 9 workers | 6.7, 11.0, 15.0% |
+| Sparse, mount | 5.7, 20.9, 18.7% | **65.9, 65.5, 69.2%**; the first and last were revoked |
+
+In `waiting`, the busiest disk was 87 to 99% busy. In the remote mounted scans the disks were only 18 to 22% busy and the cores 9 to 14%, so neither is their limit. The cause was not traced.
+
+`stalls`, with its eight readers and four of its faults (1 s stolen). Each cell is the slowest 1% in seconds, during the whole fault and in its second half:
+
+| Fault | Cached read | Output read | Save | Large save | Cold read | Job start |
+| --- | --- | --- | --- | --- | --- | --- |
+| `none`, the worse of two | 0.1, 0.0 | 0.2, 0.0 | 0.3, 0.2 | 0.7, 0.5 | 0.6, 0.0 | 0.6, 0.6 |
+| `etcd-leader-2%` | 0.0, 0.0 | 1.8, 0.6 | 2.9, 0.3 | 6.5, 0.5 | 3.7, 0.0 | 4.6, 0.6 |
+| `mover-stalled` | 0.0, 0.0 | 0.2, 0.0 | 0.3, 0.3 | 0.7, 0.5 | 0.7, 0.0 | 0.6, 0.6 |
+| `host-dead+disk-stalled` | 0.1, 0.0 | 0.2, 0.0 | 0.3, 0.2 | 4.8, 0.6 | 3.1, 0.1 | 0.7, 0.6 |
+| `link-100kB/s` | 0.0, 0.0 | 3.7, 0.3 | 6.2, 0.3 | 9.8, 0.5 | 9.5, 1.6 | 9.3, 0.5 |
+
+The time ran out before `disks staging`, `fill` and `rebuild`, and `hot_file`.
