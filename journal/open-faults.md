@@ -20,6 +20,7 @@ code unless its row says otherwise. The `cause-*.md` entries have the partial fi
 | L9 | A program skips an HTTPS request that reached no gateway: behind a proxy, in another network namespace, in an outage under 1.5 s, after reads through the library, after rejecting a certificate without a TLS alert, or under `reserve()` unless a gateway that had served it has crashed. Its job completes; [no costage process sees the request](cause-complete-outputs.md). | `test_reservation_whose_client_never_reaches_its_gateway_does_not_complete` |
 | K15 | A worker of `reserve()` fails on another host or account than the holder's. It has reached no agent, or only one that has lost its disk or is cut off at another site. It raises its error, but the reservation completes; [nothing else knows of the worker](cause-complete-outputs.md). | `test_reservation_does_not_complete_after_a_worker_has_reached_no_agent` |
 | R17-7 | SIGTERM, SIGINT or SIGHUP kills a background writer within 1 s of its command's exit. The task completes with a partial result, since [`kill $!` looks the same](cause-guessed-intent.md). | `test_writer_that_is_terminated_right_after_its_command_fails_it` |
+| xrdcp | The program that feeds `xrdcp -` through a pipe fails. Its partial data is saved as a complete output, since [the server sees an ordinary `close`](xroot.md). | |
 | trial 1 | A file that is too large to copy changes during a job, and a task reads it only through a read-only bind mount of its directory. The task completes, since [that sets no access time](task-contract-trial.md#the-remaining-heuristics). Reproduced. | |
 | trial 2 | The user removes or overwrites a returned file before another task writes its path, as between a failure and its `retry`. The job completes without that version, with a notice, and its task does not run again. Reproduced. | |
 | trial 3 | A run of a `{file}` command rewrites a file with bytes that begin with all of its old ones, and that file exceeds 4 KiB or is not among the last 64. It counts as an append, so the earlier version is not kept. Reproduced. | |
@@ -52,7 +53,9 @@ None has a test yet.
 | --- | --- |
 | A4 | For one `recall_window` after the restore of a backup without the log archive, a cluster with several movers logs every first recall as a repeat with the cause `copies_lost`. |
 | K32 to K34 | One token cannot be revoked, and located files stay readable for up to an hour after a ban. Services share their keys, and the tasks of a job trust each other. [No promise covers these](security-limits.md). |
-| K35 to K38, K40 | Jobs miss their rate: a congested link is not probed, and a forwarded connection has no reservation. See also [speed](#speed). |
+| K35 to K38, K40 | Jobs miss their rate: a forwarded connection has no reservation. See also [speed](#speed). |
+| relay | A gateway does not limit the number of connections that it relays for one user's laptop. |
+| spare parity | A file that was recalled during a host's outage is recalled again if another disk fails before its repair, and [its spool could not keep it](saves-and-spare-parity.md). Its readers starve until that disk counts as lost. |
 
 ## Leads
 
@@ -86,6 +89,9 @@ around a failed server may fetch 15 MiB instead of 8.
 
 [Performance](../docs/performance.md) has each missed target. These limits have no row there:
 
+- Admission books a job whose pattern it has not measured as sequential. [At the largest admitted width](release-figures.md), random readers then wait 87%, and remote mounted scans 66 to 69%; two of those were revoked.
+- A task that starts while a host is silent waits up to 1 s for its first read; see [lost loads](lost-loads.md).
+- On a link of 0.6 MB/s, a `get` moves over twice the file's size, and a `put` did not end in 80 s with the testbed's large packets.
 - Scans miss their rate on an overbooked site or link, and [no order of disk operations helps](scans-beside-writes.md#what-failed).
 - A mounted scan at 500 MB/s of span [sometimes loses its first pass](mounted-scans.md#holes-memory-and-cpu-time-measured-again) beside a slow disk.
 - A lost host costs a remote vector scan [1.1 s](source-decoding.md#results).
