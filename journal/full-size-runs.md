@@ -215,3 +215,145 @@ The questions, none of which one machine can answer:
 1. What does `xcache-stage-then-run` reach at full size, with seed 733 and the same hosts, links and faults?
 2. Does the rewritten save path lose an acknowledged output when machines, a site or all sites really lose power under load?
 3. What do the main benchmark and the width benchmark reach on the release's code, and where does the time go?
+
+Every figure below is from one run, on virtual machines with a tunnelled network.
+
+### XCache at full size
+
+XRootD 5.9.2 under the harness of 6b7a550a, on 71 hosts with 288 cores. Each site has its own `slurmctld`, so a wrapper of `srun` chose the configuration by
+partition. Five small hosts tried that first, also with a timeout. The link was congested 3 s later than the workload says.
+
+**It reached 4.9% of the bound: 3 of 20 jobs were on rate, in 1,527 s.** The least makespan is 517 s of tape, or 717 s with staging and packing.
+
+Two jobs each lost one worker through the harness. One worker got an `IndexError` in our client, most likely from a size that was too short after the disk failure.
+The client now fails over in that case, which has not run at this size. One `srun` could not bind a port. Other workers of both jobs waited too long, so neither
+would have been on rate. Count all 20 for the throughput: 47 jobs an hour.
+
+| Phase, s | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Recall: a file is first read, from the start (192) | 472 | 952 | 1,047 |
+| Fill: a job without tasks is staged and has its slots, from the start (10) | 1,010 | 1,401 | 1,464 |
+| Launch: a worker starts, from its job's launch (379) | 0.6 | 0.7 | 1.0 |
+| Read: a worker or task ends, from the start (846) | 621 | 1,437 | 1,527 |
+| Save: a job ends, from its last read; outputs stay local (20) | 0.4 | 0.5 | 0.7 |
+| A job ends, from the start (20) | 978 | 1,401 | 1,527 |
+
+| Machines | Busy or waiting |
+| --- | --- |
+| The mean drive, in the whole run | 743 s streaming, 401 s idle, 292 s after the last read, 91 s of mounts and seeks. It read 595 GB for 398 GB of distinct files, in 23 mounts. |
+| Disks, in the whole run | East 23% busy at 113 MB/s, west 10%. They wrote 721 GB. |
+| Slots, in the whole run | East 29% processing, 10% waiting for data, 61% empty. West 13% processing. |
+| CPUs, until 90% of the jobs had ended | Origins 17%, sending 259 MB/s each; caches 13 to 15%; compute 7 to 12%. Of each group's time, up to 4 points were stolen. |
+
+**The machines mostly waited.** The last three jobs got east's cache at 1,149 s and then ran one after another, since they needed 27, 50 and 50 of its 60 slots.
+No scan was on rate: the median worker waited 20% in the API jobs and 49% in the mount jobs. The median sequential worker waited under 1%, but seven of those ten jobs had a few workers
+that waited 16 to 59%. A file is on one disk, so a slow or shared disk delays its reader alone. Single requests were not timed, and the variant that takes its slots first did not run.
+
+### Power losses
+
+The [history checker](history-checker.md) ran on 15 machines with 36 cores, in three sites 30 ms apart, with outputs of up to 80 MB and its own process, disk and tape faults.
+A power loss kills a machine's processes and drops its unsynced writes. The harness for separate hosts had not run since the save path was rewritten.
+
+| Run | Result |
+| --- | --- |
+| Trial at 6b7a550a, 100 s, one loss of a site and one of all | 20 reports, all from the harness. Six were copies that only the piece log had kept, or that the killed observer had not yet seen. Ten came from collecting the observers' records before the audit had ended, and four from a submit directory that other sites lacked. |
+| Seed 401, 540 s | Void: the bundle had no etcd. Its build had failed after modules moved, and I had discarded the error output. |
+| Seed 401 at e8c606c5, 480 s | 4,452 acknowledged writes, none lost. **Not clean:** 404 writes exceeded the default quota, because the harness dropped the load's `output_quota`. A check 25 s after the load also found 77 versions not yet collected, and one after 325 s none. |
+| Control at e8c606c5 without the piece log's `fdatasync`, 60 s, one loss of all sites | 5 `unsynced_copy` among 844 writes, so the checker still finds a missing sync. One loss exposes few of them. |
+| **Seed 401 at ef8c57d2, the release, 480 s** | **No violation.** 4,032 acknowledged writes of 3.4 GB, 177 of them within 1 s before a power loss; 18,807 reads; 158 jobs. Then the archive site was stopped and erased, and all 1,804 outputs were read again. |
+
+Both runs of 480 s had 118 power losses of machines: six of all sites, five of one site, and three of one machine.
+
+The observer reads only the pieces' files, which a server rewrites from its piece log about 0.5 s after its start. The harness now reads those logs before any service starts,
+and counts a block in them only if the same server has it in a file afterwards. A second model accepted that, and noted that a repair to the same server looks like a replay.
+The runs had no partition, restore or final disk failure, which the histories on one machine cover.
+
+### The main benchmark on the release
+
+Seed 733 at ef8c57d2, on 71 hosts with 288 cores, with all faults at the workload's times. A wrapper timed each request.
+Ten small hosts tried both benchmarks' scripts first. There, the development scale left two of eight jobs unfinished at a timeout of 150 s; an earlier trial had needed 145 s.
+
+**It reached 21.3% of its bound, against a target of 45% and 27.9% at a907280d.** All 20 jobs completed, 235 s sooner, but only 10 were on rate instead of 16. There was no violation.
+
+| | XCache | a907280d | ef8c57d2 |
+| --- | --- | --- | --- |
+| Makespan, s; the least is 517, or 717 with staging and packing | 1,527 | 1,549 | 1,314 |
+| Jobs an hour | 47 | 46 | 55 |
+| Jobs on rate; scans on rate, of 10 | 3; 0 | 16; 6 | 10; 1 |
+| On-rate goodput, of 3,128 MB/s | 154 | 872 | 666 |
+| GB from tape, for 398 distinct; mounts | 595; 23 | 481; 39 | 419; 35 |
+| CPU seconds a GB read, tunnels included | 23.2 | 32.1 | 36.3 |
+| Stolen time of east's servers; compute hosts | 3%; 4% | 4%; 4% | 7%; 8% |
+
+| Phase, s | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Recall: a file is first read, from the start (192) | 429 | 1,089 | 1,165 |
+| Fill: a job without tasks is staged, from the start (10) | 782 | 1,131 | 1,141 |
+| Launch: a worker starts, from its job's launch (390) | 1.1 | 1.8 | 89, in a job with starved workers |
+| Read: a worker or task ends, from the start (847) | 605 | 1,174 | 1,312 |
+| Save: a job ends, from its last read (20) | 2.1 | 10 | 14.5 |
+| A job ends, from the start (20) | 874 | 1,279 | 1,314 |
+
+| Request, ms | First of a worker | Sequential API | Sequential mount | Scan API | Scan mount | Status |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median | 98 | 0.1 | 0.2 | 76 | 3.5 | 43 |
+| Slowest 1% | 712 | 1.0 | 2.6 | 420 | 360 | 169 |
+
+| Machines | Busy or waiting |
+| --- | --- |
+| The mean drive, in the whole run | 524 s streaming, **296 s waiting for cache space, 196 s without an order**, 148 s after the last read, 125 s of mounts and seeks, 22 s failed |
+| Disks, in the whole run | East 32% busy at 164 MB/s, west 30%, archive 14%. They wrote 1,082 GB. |
+| Slots, in the whole run | East 34% processing, 1% waiting for data, 65% empty. West 15% processing. |
+| CPUs, until 90% of the jobs had ended | Movers 29%, sending 215 MB/s each; servers 19 to 27%; compute 11 to 25%; the active broker 0.21 cores |
+| Jobs until then, by `reason_code` | `tape` 4,400 s, `staging` 3,300 s, `cache` 2,100 s, `recall_window` 1,500 s, `slots` 850 s, `disk_time` 700 s, `link` 400 s; running without a reason 1,100 s |
+
+**The machines mostly waited, for tape and for cache space at east.** The tail after 90% is 35 s. The last two jobs had their files from tape at 1,026 and 1,107 s,
+and then waited for the link, the scan rate and the slots that the other late jobs held. Saves no longer stall: the slowest took 14.5 s instead of 147 s.
+
+What stands in the way, as read from the jobs' statuses and the metrics:
+
+1. **Nine of ten scans missed their rate**, with waits of 5 to 40%, and so did one sequential job, with just over 5%. With all jobs on rate this makespan would give 39%.
+   The median scan worker waited only 1.6% (API) and 2.6% (mount). During each miss's worst task, a disk was slow at one of the sites, as in most of the run, and the job's site's disks peaked at 41 to 93%.
+   Compared with a907280d, the jobs overlap more, 16 instead of 12 read remotely, and the hypervisor took twice the time. One run of each does not separate those causes from a regression.
+2. **Two starved workers held up a site.** Job 16's other 34 workers had ended by 477 s, and those two ran again until 550 s. Meanwhile its 36 slots stayed booked, job 3 waited for slots,
+   east had 131 GB pinned, and the drives hardly streamed.
+3. **Jobs of 50 to 57 workers still run one after another**, each with most of east's cache pinned. 45% needs 1,149 s with every job on rate.
+
+The metric `used_slots` once showed 76 of east's 60 slots, although at most 60 workers ran there at once. The cause is not traced.
+
+### Width on the release
+
+ef8c57d2 with `many-jobs`, on 79 hosts with 324 cores. The limit is 126 s. The run without faults came first; the other had the faults of the earlier runs.
+
+| | Target | Without faults | With faults |
+| --- | --- | --- | --- |
+| Makespan, s | 160 | **191.6** | 155.0 |
+| Last launch, s | 20 | 19.2 | 14.1 |
+| Between tasks, slowest 1%, s | 0.3 | **16.1** | **0.42** |
+| Last task to job end: median, worst, s | 3 | 0.8, 1.6 | 0.9, 1.6 |
+| Save: median, slowest 1%, s | | 0.25, 7.9 | 0.28, 20 |
+| A task's first request: median, slowest 1%, ms | | 3, 2,679 | 3, 1,937 |
+| A later request: median, slowest 1%, ms | | under 1, 11 | under 1, 7 |
+| Tasks checked; lost or wrong; run again after a notice | | 10,000; 0; 52 | 10,000; 0; 0 |
+
+| Half, 90%, last; s from the start | Without faults | With faults |
+| --- | --- | --- |
+| A submission returns (40) | 1.2, 1.8, 1.9 | 1.0, 1.6, 1.7 |
+| A worker starts its first task, east (1,350) | 9.8, 13.8, 19.2 | 8.2, 12.0, 14.1 |
+| The same, west (650) | 9.0, 12.2, 14.6 | 7.4, 10.5, 12.7 |
+| A task ends (10,000) | 86, 137, 191 | 84, 134, 154 |
+| A job ends (40) | 152, 188, 192 | 146, 151, 154 |
+
+| Until 90% of the tasks had ended | Without faults | With faults |
+| --- | --- | --- |
+| Slots in a task | 90% | 92% |
+| Compute hosts: busy; of that, stolen | 41 to 46%; 10 to 13 points | 37 to 38%; 6 to 7 points |
+| Server hosts: busy; sending | 27 to 28%; 60 to 80 MB/s | 24%; 63 to 86 MB/s |
+| East's agent: mean and peak cores | 0.89, 1.07 | 0.83, 1.07 |
+
+**In the first run the last jobs were last because east's agent was saturated.** In the launch, 52 tasks of 20 jobs starved, and their notices name the wait for the agent's lookups.
+A starved task runs again after its job's other tasks, so those started at 150 to 165 s, and their workers were idle before. West had no notice, and its jobs ended by 150 s.
+In the second run the slowest first request took 2.3 s and nothing starved; its 28 s beyond the limit are as in the earlier runs, the launch and the order of the tasks.
+
+The agent's host lost no time to the hypervisor, yet the agent took 0.83 to 0.89 cores, against 0.68 at 2c13ecda on another host. It was not profiled, so we do not know whether
+the processor or the code is slower. **One agent has no slack for 1,350 workers.** The next steps are that profile, lookups ahead of saves and handshakes in its loop, and an earlier repeat of a starved task.
