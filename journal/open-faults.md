@@ -68,6 +68,7 @@ Models found these by reading, or saw them once. None has been tried.
 - After the restore of a backup without the [log archive](log-archive.md), the retry of a job that completed since can repeat an append.
 - With four testbeds on two shared cores, [no etcd member answered for two minutes](test-scheduling.md#five-that-were-the-tests). Timeouts that cause new TLS handshakes may sustain such an overload.
 - After the loss of all control state during the repair of an output, `admin status` can ask for a salvage although no output is missing.
+- The metric `used_slots` once showed 76 of 60 slots, although at most 60 workers ran.
 - `costage logs` may wait on the stopped agent of a closed site.
 
 ## Checks
@@ -90,6 +91,8 @@ around a failed server may fetch 15 MiB instead of 8.
 [Performance](../docs/performance.md) has each missed target. These limits have no row there:
 
 - Admission books a job whose pattern it has not measured as sequential. [At the largest admitted width](release-figures.md), random readers then wait 87%, and remote mounted scans 66 to 69%; two of those were revoked.
+- At full size, the release had [10 of 20 jobs on rate, where an earlier commit had 16](full-size-runs.md). One run each cannot separate a regression from the hosts' stolen time.
+- One agent has [no slack for the launch of 1,350 workers](full-size-runs.md). In one of two runs, 52 tasks starved then and ran again.
 - A task that starts while a host is silent waits up to 1 s for its first read; see [lost loads](lost-loads.md).
 - On a link of 0.6 MB/s, a `get` moves over twice the file's size, and a `put` did not end in 80 s with the testbed's large packets.
 - Scans miss their rate on an overbooked site or link, and [no order of disk operations helps](scans-beside-writes.md#what-failed).
