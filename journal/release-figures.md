@@ -18,12 +18,74 @@ Each series ran on a fresh virtual machine with 32 AMD EPYC cores and 128 GiB, w
 | 6b7a550a | 110 | 40.2% | 407; 185 s | 22 | 152 | 11 | 16.8 | 50 |
 | 6b7a550a | 111 | 49.4% | 302; 179 s | 22 | 114 | 12 | 12.2 | 1 |
 | 6b7a550a | 112 | 53.6% | 311; 177 s | 24 | 162 | 12 | 13.5 | 30 |
+| XCache | 110 | 10.3% | 509; 185 s | 7 | 89 | 18 | 6.7 | 187 |
+| ef8c57d2 | 110 | 46.4% | 369; 185 s | 23 | 142 | 17 | 15.9 | 530 |
+| XCache | 111 | 12.5% | 453; 179 s | 8 | 78 | 15 | 5.2 | 2 |
+| ef8c57d2 | 111 | 52.2% | 321; 179 s | 24 | 108 | 12 | 12.7 | 7 |
+| XCache | 112 | 14.7% | 499; 177 s | 12 | 109 | 21 | 5.6 | 38 |
+| ef8c57d2 | 112 | 46.0% | 364; 177 s | 25 | 166 | 16 | 13.6 | 4 |
 
-The first six alternated. On seed 108, both commits repeated one recall within its window. The last three are a series of their own.
+These are three series: the first six runs alternated, and so did the last six. ef8c57d2 is the release, and XCache is `--systems xcache-stage-then-run`.
+On seed 108, both commits repeated one recall within its window. XCache repeated five on seed 110 and two on 112; the release had no violation.
+
+**The release shows no gain in goodput over 6b7a550a**: the means are 48.2 and 47.7%, on different machines. It keeps 72 of 78 jobs on rate instead of 68. But two of its three makespans
+are longer, with 45 mounts instead of 35, and its drive waits 78 s for cache space instead of 14.
+
+## Where the time goes in the release
+
+The least time is that of tape: the distinct bytes at 400 MB/s, and one mount for each of six cartridges. The makespans are 2.0, 1.8 and 2.1 times that.
+
+| Half, 90%, all; s | Seed 110 | 111 | 112 |
+| --- | --- | --- | --- |
+| Recalls have ended | 158, 271, 329 | 146, 237, 259 | 166, 285, 298 |
+| Jobs have started | 110, 289, 335 | 118, 258, 287 | 91, 285, 327 |
+| Duration of a launch | 0.9, 1.3, 1.5 | 0.7, 0.8, 0.8 | 0.8, 0.8, 0.9 |
+| Workers have ended | 192, 318, 366 | 197, 277, 320 | 204, 311, 362 |
+| Duration of a save | 2.1, 3.9, 4.1 | 2.1, 2.8, 4.1 | 2.3, 4.0, 13.4 |
+| Jobs have ended | 277, 331, 369 | 239, 294, 321 | 242, 329, 364 |
+
+The next table covers each whole run, not only its first 90%. The times of single requests were not kept.
+
+| Busy or waiting | Seed 110 | 111 | 112 |
+| --- | --- | --- | --- |
+| The drive, s: streaming; mounts; seeks | 155; 85; 31 | 149; 60; 19 | 152; 80; 29 |
+| Idle: for cache space; failed; after the last read | 42; 15; 40 | 14; 15; 62 | 22; 15; 65 |
+| A slot at east, s: used; empty for staging; for tape | 145; 95; 42 | 129; 67; 41 | 144; 114; 26 |
+| At west | 119; 111; 38 | 85; 45; 101 | 110; 111; 36 |
+| West's disks busy | 26% | 19% | 31% |
+| CPU s: block servers; mounts; workers; movers; control plane | 1,171; 396; 350; 293; 245 | 755; 240; 226; 225; 165 | 1,030; 246; 256; 250; 206 |
+| The cores' peak | 82% | 62% | 61% |
+| Simulated makespan, s | 350 | 277 | 326 |
+
+The slots are empty for 60 to 73% of the time, mostly waiting for staging and tape. The drive spends 79 to 116 s on mounts and seeks, where the bound counts 30.
+The last jobs are last because they start last, after the last recall; the tail after 90% of the jobs is 27 to 38 s.
+
+Six jobs missed their rate: five mounted scans (8 to 21%) and one remote API scan (5%). Each ran beside a slow disk and a failed one.
+
+After those runs, once each and with under 1 s stolen:
+
+| Command | Result |
+| --- | --- |
+| `gateway_reads --clients 400` | Outputs 5,146 reads a second (median 77 ms, slowest 1% 121 ms); archive files 10,100 (36, 100 ms); 32 processes of at most 122 MB |
+| `disks sequential --systems costage` | 175.7 MB/s a disk, with 1.01 disk bytes a byte and 12.7 MB a seek |
+| `disks fill` | 484 MB/s, 77.5% of the limit |
+
+On 16 cores of another machine, whose other cores were loaded, with the release's first repairs:
+
+| Command | Result |
+| --- | --- |
+| `disks sequential --systems costage` | 161.5, 175.0 and 174.7 MB/s. The 132 at f87627ea, below, was not reproduced. |
+| `gateway_reads --clients 400` | Outputs 5,102, archive files 5,961 |
+| `root_analysis --repeats 3` | In a job 1.03, 1.10, 1.05; through the gateway 1.08, 1.23, 1.02 |
+| `reading.worker_memory` | 122 and 172 MB |
+| `control.saves tasks --workers 48 --count 9000` | 5.7 ms at 38.5 tasks a second |
+| `recalls.stampede --systems costage`; `recalls.thrash` | 1.00 three times; stopped after 330 s without a figure |
+
+[Another entry](full-size-runs.md#release-040) has the runs on separate machines.
 
 ## Where the time went at 6b7a550a
 
-The least time is that of tape: the distinct bytes at 400 MB/s, and one mount for each of six cartridges. Each cell gives the time at which half, 90% and all had ended.
+Each cell gives the time at which half, 90% and all had ended.
 
 | Phase, s | Seed 110 | 111 | 112 |
 | --- | --- | --- | --- |
@@ -38,7 +100,7 @@ Of the ten jobs that missed their rate, six were mounted scans (7 to 34%), three
 
 ## The other benchmarks at f87627ea
 
-One run each, one after another, at the default size unless stated. Several had never run at that size since the rewrite, and the small sizes had hidden the worst results.
+One run each, one after another, at the default size unless stated. The earlier figures of `random` and `remote` were from two to four workers on smaller testbeds.
 
 | Command | Result | Stolen s |
 | --- | --- | --- |
@@ -48,7 +110,7 @@ One run each, one after another, at the default size unless stated. Several had 
 | `goodput --scale cold-job --seed 101` | 138 s, 1.15 times the tape time. The drive streamed for 111 s, mounted for 10 s, and was idle for the last 17 s. | 0 |
 | `disks sequential --systems costage` | **132 MB/s** a disk, with the disks 95% busy, 1.23 disk bytes a byte and 8.2 MB a seek | 67, with the next two |
 | `disks cpu` | 1.77 s a GB: servers 0.85, clients 0.92 | |
-| `disks outputs` | 434 MB/s, 69.4% of the limit. Writers logged `sealed replica ... lacks a piece: [Errno 9] Bad file descriptor` at least four times. | |
+| `disks outputs` | 434 MB/s, 69.4% of the limit. Writers logged `sealed replica ... lacks a piece: [Errno 9] Bad file descriptor` at least four times: a descriptor was closed at exit, which 37d3b68d fixes. | |
 | `disks random` | 25 workers were admitted, and the slowest waited **87.3%** beside a slow disk and **87.6%** beside a paused server. The disks were 88 to 91% busy, at 0.6 to 0.7 MB a seek. | 81 |
 | `greedy_readers --greedy-readers 200 --duration 15` | Sequential and sparse: 0.90 and 1.52% on the same servers, 2.23 and 1.74% on the same link | 39, with the next two |
 | `first_byte` | 0.27 to 0.34 s, median 0.30 s | |
