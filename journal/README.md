@@ -102,6 +102,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [prefetching](prefetching.md) | Random and sparse readers beside a straggler |
 | [promise-check-after-read-leases](promise-check-after-read-leases.md) | Histories, kills and a second reading of archiving, groups and `root://` |
 | [promise-check-after-the-log-archive](promise-check-after-the-log-archive.md) | Histories, power losses and a second reading of the new save and recovery paths |
+| [promise-check-of-the-release](promise-check-of-the-release.md) | Histories, old reproductions, upgrades and a second reading of 0.4.0 |
 | [promise-coverage](promise-coverage.md) | Which promises were checked, at which commit and how |
 | [read-ahead](read-ahead.md) | Read-ahead |
 | [read-cost](read-cost.md) | The cost of a read after the rewrite |

@@ -29,8 +29,12 @@ documents, all others are unchecked for this release, except by the test suite.
 | P1, P2, P5, P15 to P20, P24, P25, P27, P28, P36, P46 | e786f2a | Six recorded histories with kills, partitions, lost disks and sites, and restores; no lost save or wrong byte. Directed cases found T16-1 to T16-5. |
 | P15, P17 to P19, P65, P68 to P70, P72 | e786f2a | 1,450 conditional changes under faults, 110 mount sequences, 200 globs and 25 failing writers; found T17-1 to T17-9 |
 | P11, P85 to P88, P90, P93 | e786f2a | One run each of a site's drain and removal, restores, and upgrades from both releases; found T18-1 to T18-4 |
+| The first row's, and P3 | 31c5e005 (0.4.0) | [Six histories](promise-check-of-the-release.md#histories) up to this commit, one of 30 minutes, also over `root://` and with outputs that move to tape; no wrong byte and no lost output |
+| P2, P15, P16 | ef8c57d2 (0.4.0) | [A history on 15 machines](full-size-runs.md) with 118 power losses; clean |
+| Those that earlier bugs broke | e67d1160 to 31c5e005 | [184 reproductions](promise-check-of-the-release.md#reproductions-of-earlier-bugs); none showed a bug |
+| P4, P25, P27, P36, P46, P85 | 31c5e005 | [Upgrades from three releases](promise-check-of-the-release.md#installation-and-upgrades), with failed jobs; found a doubled append, which is fixed |
 
-The first row's promises are those of the three histories together. The histories ran on an overloaded machine.
+The first row's promises are those of the three histories together. Those histories ran on an overloaded machine. No history covers HTCondor, Slurm, the laptop relay, a real tape system or a rolling upgrade.
 
 | Id | Subject | Id | Subject |
 | --- | --- | --- | --- |
