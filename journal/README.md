@@ -64,6 +64,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [hard-disks](hard-disks.md) | Hosts and modelled hard disks in the testbed |
 | [histories-after-the-rewrites](histories-after-the-rewrites.md) | Histories after the rewrites |
 | [history-checker](history-checker.md) | The history checker |
+| [history-on-one-machine](history-on-one-machine.md) | A 30-minute history on one machine |
 | [hot-files](hot-files.md) | One small file with hundreds of readers |
 | [htcondor](htcondor.md) | A third backend; what a real pool corrected |
 | [inline-commits](inline-commits.md) | Small outputs cost one commit, and a disk syncs once for many |
@@ -130,6 +131,7 @@ The `cause-*.md` entries group 345 bugs by cause, with their failed fixes. Model
 | [scheduler-rewrite](scheduler-rewrite.md) | The scheduler's rewrite, and the simulation that guided it |
 | [scheduling-policy](scheduling-policy.md) | The scheduling policy |
 | [second-recalls](second-recalls.md) | Four second recalls that the guarantees permitted |
+| [security-limits](security-limits.md) | Limits of the security promises |
 | [send-process](send-process.md) | The mover sends from a child process |
 | [separate-machines](separate-machines.md) | Runs on separate machines |
 | [server-memory](server-memory.md) | Why block servers were killed for their memory |

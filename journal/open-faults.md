@@ -68,22 +68,23 @@ Models found these by reading, or saw them once. None has been tried.
 - After the restore of a backup without the [log archive](log-archive.md), the retry of a job that completed since can repeat an append.
 - With four testbeds on two shared cores, [no etcd member answered for two minutes](test-scheduling.md#five-that-were-the-tests). Timeouts that cause new TLS handshakes may sustain such an overload.
 - After the loss of all control state during the repair of an output, `admin status` can ask for a salvage although no output is missing.
+- On saturated cores, [two histories](promise-check-of-the-release.md#histories) had 16 delayed reads, and 10 notices under `reserve()` that were up to 31 s late. They were not traced.
 - The metric `used_slots` once showed 76 of 60 slots, although at most 60 workers ran.
 - `costage logs` may wait on the stopped agent of a closed site.
 
 ## Checks
 
-[Promise coverage](promise-coverage.md) lists what was checked. The [latest long history](history-on-one-machine.md) was not clean.
+[Promise coverage](promise-coverage.md) lists what was checked. The [latest long history](promise-check-of-the-release.md#histories) was not clean: its checker demands two copies at a rename, and one came 2 s after the loss of a site.
 Many fixes have a regression test that was never seen to fail, or no second run of the case that showed the bug.
 
 A model reviewed the checks that had been loosened. Each of these can hide a bug:
 
-- The history's checker [reports three cases that seem to break no promise](promise-check-after-the-log-archive.md#histories).
+- The history's checker [dates a copy later, and accepts four more errors](promise-check-of-the-release.md#changes-to-the-checker), each only with a recorded cause.
 - K62: `measure_reads` repeats the reads that had a failover, up to 80% of them, and counts none of their bytes.
 
 The disk audit's wait for leases (K58) and the changes to the planted defects (K61) are justified.
 
-Less strict than in the release, because their mechanisms are gone: hot-file spreading covers only one-block files, and random page reads
+Less strict than in an earlier release, because their mechanisms are gone: hot-file spreading covers only one-block files, and random page reads
 around a failed server may fetch 15 MiB instead of 8.
 
 ## Speed
@@ -92,6 +93,8 @@ around a failed server may fetch 15 MiB instead of 8.
 
 - Admission books a job whose pattern it has not measured as sequential. [At the largest admitted width](release-figures.md), random readers then wait 87%, and remote mounted scans 66 to 69%; two of those were revoked.
 - At full size, the release had [10 of 20 jobs on rate, where an earlier commit had 16](full-size-runs.md). One run each cannot separate a regression from the hosts' stolen time.
+- On one machine, the release [mounted more tapes and waited longer for cache space](release-figures.md) than 6b7a550a, at an equal goodput. The cause is not traced.
+- `admin salvage` saves interrupted uploads one at a time.
 - One agent has [no slack for the launch of 1,350 workers](full-size-runs.md). In one of two runs, 52 tasks starved then and ran again.
 - A task that starts while a host is silent waits up to 1 s for its first read; see [lost loads](lost-loads.md).
 - On a link of 0.6 MB/s, a `get` moves over twice the file's size, and a `put` did not end in 80 s with the testbed's large packets.
